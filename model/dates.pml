@@ -4,7 +4,7 @@
 // Promise: after each raise, takeover or move, the tenant is written under a higher epoch than ever before.
 //
 // agreement.pml has the steps of a bump, and numbers.pml the margins within a generation. The code is in
-// internal/core/generation, internal/core/region/lease/recovery.go and pace.go, and internal/core/shard/raise.go.
+// internal/core/generation, internal/core/region/lease/recovery.go and pace.go, and internal/core/shard/apply/handover_raise.go.
 
 #include "rules.h"
 

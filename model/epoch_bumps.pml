@@ -4,7 +4,7 @@
 //
 // Promise: no write is acknowledged under a lower epoch than an earlier one.
 //
-// The code is in internal/core/region/lease/epoch_bump.go and internal/core/shard/raise.go.
+// The code is in internal/core/region/lease/epoch_bump.go and internal/core/shard/apply/handover_raise.go.
 
 #include "rules.h"
 

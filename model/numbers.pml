@@ -4,7 +4,7 @@
 // Promise: each write is acknowledged with a higher epoch than the last, or with the same epoch and a higher seq.
 //
 // A log's offsets, and a shard that goes back while its directory does not, are left out: the code does not keep the promise
-// for them (bug 34 in journal/bugs). The code is in internal/core/region/lease/epoch_bump.go, internal/core/shard/raise.go, margins.go and handover.go.
+// for them (bug 34 in journal/bugs). The code is in internal/core/region/lease/epoch_bump.go, internal/core/shard/apply/handover_raise.go, margins.go and handover.go.
 // Some directory remembers the generation throughout; dates.pml has the case that none does.
 
 #include "rules.h"

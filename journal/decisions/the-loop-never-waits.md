@@ -29,7 +29,7 @@ The simulator now fails a run in which a node that has started touches a file on
 | A coroutine that yields when a read would block | The store would need a second way to read, and the loop would still see half a batch |
 | **Apply on a worker, into a private copy of the state** | **Taken,** as in TiKV's apply pool. It covers the disk and the processor alike, and knows nothing of commands |
 
-Only the last was built. The worker writes to an uncommitted batch and to the shard's [workspace](../../internal/core/shard/workspace.go), and the loop then shows both in one step. A job ends with the entry that takes it past
+Only the last was built. The worker writes to an uncommitted batch and to the shard's [workspace](../../internal/core/shard/apply/worker.go), and the loop then shows both in one step. A job ends with the entry that takes it past
 4 MiB written or 5 ms. The directory is still applied on the loop, since it reads only memory and the lease depends on it.
 
 | The batch of deletes, on 4 nodes a region of 512 MiB, one run each | Before | After |

@@ -65,7 +65,7 @@ With three nodes a region, a node held at most 266 MiB while the million were cr
 |---|---|
 | Pack the rows, to some 80 bytes each | Moves the collapse to three million tenants |
 | Read every row from the store | A second lookup for each of 300,000 reads a second, and a worker for every write before the loop can route it |
-| **A cache over the store** ([tenantcache.go](../../internal/core/shard/tenantcache.go)) | **Taken,** and the only one built. It has a sixteenth of the budget |
+| **A cache over the store** ([tenantcache.go](../../internal/core/shard/cache/tenants.go)) | **Taken,** and the only one built. It has a sixteenth of the budget |
 
 The rows were already stored. Until a shard first evicts one, a miss means that the tenant does not exist, so a cluster whose tenants fit does what it did before. After that, readers and the worker that applies entries fetch
 a row themselves. The loop is told that the row is not cached, and queues a read in the payer's turn. A fetch is not counted in what a command has read, since replicas must agree on that.
@@ -76,7 +76,7 @@ and those that need more than an even share [take turns](../../internal/core/raf
 **The digest.** It kept a map of all of a shard's tenants, for sixteen shards at once. That took the most that a node held from 461 to 562 MiB, and it now goes a thousand tenants at a time. Sixteen scans at once also starved the loop: with six nodes on four cores, both regions' leases lapsed
 during a digest, for up to 1.7 s. A node now makes one at a time. A story tests that; the run was not repeated.
 
-**The limit that is left.** One shard's takeover must still fit in memory, so a shard has [room](../../internal/core/shard/room.go) for 120,000 tenants with short names on nodes of 512 MiB. A credential may take half of what is free.
+**The limit that is left.** One shard's takeover must still fit in memory, so a shard has [room](../../internal/core/shard/apply/handover_room.go) for 120,000 tenants with short names on nodes of 512 MiB. A credential may take half of what is free.
 The old share was counted in the leader's memory, so each new leader gave a hog another: in a story with room for 48, restarts let it add 15. The count is now in the shard.
 
 **A takeover still takes time in proportion to the tenants,** about 10 µs each on every replica (`go test ./internal/core/shard -run NONE -bench Takeover -benchtime 4x`). Shards that wait their turn stop being current,

@@ -29,12 +29,12 @@ var archiveMutants = []mutant{
 	},
 	{
 		"archive: create a tenant that was deleted unseen",
-		[]edit{{"shard/handover.go", "case r.UnlessDeleted &&", "case false &&"}},
+		[]edit{{"shard/apply/handover.go", "case r.UnlessDeleted &&", "case false &&"}},
 		catcher{"test/commands", "TestARestoreJudgesTheTenantsThatItsPlanDidNotSee"},
 	},
 	{
 		"archive: create a tenant that a deposed region may have deleted",
-		[]edit{{"shard/handover.go", "case r.UnlessRegionAway &&", "case false &&"}},
+		[]edit{{"shard/apply/handover.go", "case r.UnlessRegionAway &&", "case false &&"}},
 		catcher{"test/commands", "TestTheToolsTellWhatADeposedRegionHasFromWhatIsInForce"},
 	},
 	{
@@ -69,7 +69,7 @@ var archiveMutants = []mutant{
 	},
 	{
 		"archive: set a quota under any epoch",
-		[]edit{{"shard/quota_change.go", "asked != 0 &&", "false &&"}},
+		[]edit{{"shard/apply/quota_change.go", "asked != 0 &&", "false &&"}},
 		catcher{"test/stories/requests", "TestAQuotaIsSetOnlyUnderTheEpochThatItNames"},
 	},
 }

@@ -9,22 +9,22 @@ var (
 var attemptsMutants = []mutant{
 	{
 		"count what a later attempt replaced",
-		[]edit{{"shard/attempts.go", "case j.isLaterAttempt(r, remade):", "case false:"}},
+		[]edit{{"shard/rules/ledger_attempts.go", "case j.isLaterAttempt(r, remade):", "case false:"}},
 		runOfAttempts,
 	},
 	{
 		"judge an earlier attempt from the later one's branch",
-		[]edit{{"shard/attempts.go", "c.replacedByReplay(item,", "c.replacedByReplay(replayed,"}},
+		[]edit{{"shard/apply/ledger_retries.go", "c.ReplacedByReplay(item,", "c.ReplacedByReplay(replayed,"}},
 		catcher{"test/stories/ledger", "TestTheReplayOfASecondAttemptHidesNoNewerWrite"},
 	},
 	{
 		"mark a replay from one of its places alone",
-		[]edit{{"shard/marks.go", "i > 0 && r.Beneath == nil", "i > 0"}},
+		[]edit{{"shard/apply/ledger_marks.go", "i > 0 && r.Beneath == nil", "i > 0"}},
 		mixOfAttempts,
 	},
 	{
 		"leave out the mark of an add that a stranded replay follows",
-		[]edit{{"shard/marks.go", " || m.replayOf[0].followsAnAttemptAt(now.Replay)", ""}},
+		[]edit{{"shard/apply/ledger_marks.go", " || m.replayOf[0].FollowsAnAttemptAt(now.Replay)", ""}},
 		mixOfAttempts,
 	},
 }

@@ -4,14 +4,14 @@ package mutants
 var checkMutants = []mutant{
 	{
 		"checks: list no loss for disks that are restored under the standing word",
-		[]edit{{"shard/takeover.go", "r.Lossy && !r.Unlisted", "r.Lossy && !r.Presumed"}},
+		[]edit{{"shard/apply/takeover.go", "r.Lossy && !r.Unlisted", "r.Lossy && !r.Presumed"}},
 		catcher{"test/simulation", "TestDisksThatAreRestoredUnderTheStandingWord"},
 	},
 	{
 		"checks: salvage none of the writes that the survivor has forgotten it made",
 		[]edit{{
-			"shard/reseed.go", "if (by == 0 || len(lost) == 0) && ",
-			"if origin != s.region && e.Kind == shardpb.Kind_KIND_WRITE || (by == 0 || len(lost) == 0) && ",
+			"shard/reads/salvage.go", "if (by == 0 || len(lost) == 0) && ",
+			"if origin != s.Region && e.Kind == shardpb.Kind_KIND_WRITE || (by == 0 || len(lost) == 0) && ",
 		}},
 		catcher{"test/simulation", "TestBothWritesThatOnlyTheDeposedRegionKept"},
 	},

@@ -17,7 +17,7 @@ var copyMutants = []mutant{
 	},
 	{
 		"copies: begin a lapse's window where the log has since got to",
-		[]edit{{"shard/downtime.go", ", knownDelivered(s.state))", ")"}},
+		[]edit{{"shard/losses.go", ", apply.KnownDelivered(s.state))", ")"}},
 		catcher{"test/stories/copies", "TestALapseListsWhatCopiesWroteOutOfTheWitnessesHearing"},
 	},
 	{
@@ -42,12 +42,12 @@ var copyMutants = []mutant{
 	},
 	{
 		"copies: let a cleared loss that is dated ahead cover a lapse",
-		[]edit{{"shard/downtime.go", " && !loss.Cleared && ", " && "}},
+		[]edit{{"shard/losses.go", " && !loss.Cleared && ", " && "}},
 		catcher{"test/stories/copies", "TestAClearedLossThatIsDatedAheadHidesNoLaterOne"},
 	},
 	{
 		"copies: forget which lapse a cleared loss covered",
-		[]edit{{"shard/downtime.go", "return listed.CoversLapse == id", "return false"}},
+		[]edit{{"shard/losses.go", "return listed.CoversLapse == id", "return false"}},
 		catcher{"test/stories/copies", "TestALapseIsNotListedOnceTheLossThatCoveredItIsCleared"},
 	},
 	{

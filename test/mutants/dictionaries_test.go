@@ -9,22 +9,22 @@ var dictionaryMutants = []mutant{
 	},
 	{
 		"dictionaries: mend none from memory",
-		[]edit{{"shard/lost.go", "return d.Bytes()", "return nil"}},
+		[]edit{{"shard/damage.go", "return d.Bytes()", "return nil"}},
 		catcher{"test/stories/damage", "TestNoNewWriteDependsOnALostDictionary"},
 	},
 	{
 		"dictionaries: let a lost one fail a page of the ledger",
-		[]edit{{"shard/listing.go", "unreadable := r.passOverLostDictionary()", "unreadable := false"}},
+		[]edit{{"shard/reads/listing.go", "unreadable := r.passOverLostDictionary()", "unreadable := false"}},
 		catcher{"test/stories/damage", "TestALostDictionaryHidesNoStrandedWrite"},
 	},
 	{
 		"dictionaries: accept a commit whose dictionary is missing",
-		[]edit{{"shard/commit.go", "if c.cannotRead(r.Tenant, r.Ops) {", "if false {"}},
+		[]edit{{"shard/apply/commit.go", "if c.cannotRead(r.Tenant, r.Ops) {", "if false {"}},
 		catcher{"internal/core/shard", "TestACommitIsRefusedIfItsDictionaryIsMissing"},
 	},
 	{
 		"dictionaries: accept an entry whose dictionary is missing",
-		[]edit{{"shard/inbox.go", "if c.canNeverRead(e.Tenant, e.Ops) &&", "if false &&"}},
+		[]edit{{"shard/apply/inbox.go", "if c.canNeverRead(e.Tenant, e.Ops) &&", "if false &&"}},
 		catcher{"internal/core/shard", "TestAnEntryHaltsTheShardIfItsDictionaryIsMissing"},
 	},
 	{
@@ -54,12 +54,12 @@ var dictionaryMutants = []mutant{
 	},
 	{
 		"dictionaries: read one that is lost for a merge",
-		[]edit{{"shard/compress.go", "command.LostDictionaries = s.lostDictionaries(p.request.Tenant)", ""}},
+		[]edit{{"shard/commit.go", "command.LostDictionaries = s.lostDictionaries(p.request.Tenant)", ""}},
 		catcher{"test/stories/damage", "TestALostDictionaryCostsOnlyTheRecordsThatNeedIt"},
 	},
 	{
 		"dictionaries: merge into a document that was read as empty",
-		[]edit{{"shard/asked.go", "if len(document) != size {", "if false {"}},
+		[]edit{{"shard/rules/commit_edits.go", "if len(document) != size {", "if false {"}},
 		catcher{"test/stories/damage", "TestAReseedGoesOnWithoutALostDictionaryAndTakesItWhenItIsFound"},
 	},
 	{
@@ -70,7 +70,7 @@ var dictionaryMutants = []mutant{
 	},
 	{
 		"dictionaries: let a tenant have any number",
-		[]edit{{"shard/dictionaries.go", "t.Owner != c.here || !t.MayRenewDictionary()", "t.Owner != c.here"}},
+		[]edit{{"shard/apply/dictionaries.go", "t.Owner != c.Here || !t.MayRenewDictionary()", "t.Owner != c.Here"}},
 		catcher{"test/stories/requests", "TestATenantThatKeepsChangingItsShapeGetsOnlySoManyDictionaries"},
 	},
 	{

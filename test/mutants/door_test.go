@@ -74,7 +74,7 @@ var doorMutants = []mutant{
 	},
 	{
 		"door: keep the dictionaries of a bank that was replaced",
-		[]edit{{"shard/workspace.go", "c.bankDictionaries = keyspace.NewDictionaries(c.shard.library)", "c.bankDictionaries = c.shard.dictionaries"}},
+		[]edit{{"shard/apply/worker.go", "c.BankDictionaries = keyspace.NewDictionaries(c.Shard.Library)", "if c.BankDictionaries == nil {\n\t\tc.BankDictionaries = keyspace.NewDictionaries(c.Shard.Library)\n\t}"}},
 		catcher{"test/stories/requests", "TestAReseedForgetsTheDictionariesOfTheBankThatItReplaces"},
 	},
 	{
@@ -174,7 +174,7 @@ var doorMutants = []mutant{
 	},
 	{
 		"door: let every shard undo at once",
-		[]edit{{"shard/workspace.go", "max(s.work.handoverBytes, mostStepBytes(s.work.state))", "s.work.handoverBytes"}},
+		[]edit{{"shard/applied.go", "max(s.Work.HandoverBytes, mostStepBytes(s.Work.State))", "s.Work.HandoverBytes"}},
 		catcher{"test/stories/budgets", "TestTheShardsOfARejoinTakeTurnsWithTheirLargeCommits"},
 	},
 	{
@@ -229,82 +229,82 @@ var doorMutants = []mutant{
 	},
 	{
 		"door: take a quota that was set since a loss for one that the lost takeover had cut off",
-		[]edit{{"shard/lost_decisions.go", " && *d.BumpedOffset <= seen.End", ""}},
+		[]edit{{"shard/rules/settings.go", " && *d.BumpedOffset <= seen.End", ""}},
 		catcher{shardTests, "TestADecisionThatFollowsAnEpochBumpWasNotCutOffBeforeIt"},
 	},
 	{
 		"door: change a quota behind an epoch bump that the other region lacks",
-		[]edit{{"shard/lost_decisions.go", "a.Outbox.BumpedOffset > a.UndoFloor && !a.ForkOpen()", "a == nil"}},
+		[]edit{{"shard/apply/settings_lost.go", "a.Outbox.BumpedOffset > a.UndoFloor && !a.ForkOpen()", "a == nil"}},
 		catcher{"test/stories/ledger", "TestALostQuotaReplacesOneThatWasCutOffAfterAnEpochBump"},
 	},
 	{
 		"door: take the retry of a stranded quota for a later change",
-		[]edit{{"shard/quota_history.go", "if !isRetry {", "if !isRetry || true {"}},
+		[]edit{{"shard/rules/quota_decisions.go", "if !isRetry {", "if !isRetry || true {"}},
 		catcher{"test/stories/ledger", "TestTheRetryOfAStrandedQuotaDoesNotOutrankTheOneAfterIt"},
 	},
 	{
 		"door: forget the key of a quota that is made again",
-		[]edit{{"shard/lost_decisions.go", "this.QuotaRequest = e.QuotaRequest", ""}},
+		[]edit{{"shard/apply/settings_lost.go", "this.QuotaRequest = e.QuotaRequest", ""}},
 		catcher{"test/stories/ledger", "TestAStrandedQuotaKeepsItsKey"},
 	},
 	{
 		"door: take a quota's key that has expired for a retry",
-		[]edit{{"shard/quota_history.go", "later.MayBeRetry && ", ""}},
+		[]edit{{"shard/rules/quota_decisions.go", "later.MayBeRetry && ", ""}},
 		catcher{"test/stories/ledger", "TestTheRetryOfAStrandedQuotaDoesNotOutrankTheOneAfterIt"},
 	},
 	{
 		"door: drop a stranded entry that only keeps a quota's key",
-		[]edit{{"shard/kind_resolution.go", "if onlyKeepsKey(e) {", "if false {"}},
+		[]edit{{"shard/apply/kind_resolution.go", "if onlyKeepsKey(e) {", "if false {"}},
 		catcher{"internal/core/shard", "TestAReplacedQuotaKeepsItsKeyThroughASecondTakeover"},
 	},
 	{
 		"quota: leave a change undone by the retry of a stranded one",
-		[]edit{{"shard/decisions.go", "later != nil && ", "later != nil && false && "}},
+		[]edit{{"shard/apply/settings.go", "later != nil && ", "later != nil && false && "}},
 		catcher{"test/stories/ledger", "TestTheRetryOfAStrandedQuotaDoesNotOutrankTheOneAfterIt"},
 	},
 	{
 		"quota: leave a change undone by the retry of a lost one",
-		[]edit{{"shard/lost_decisions.go", "return s.undoRetries(now, lost)", "return nil"}},
+		[]edit{{"shard/rules/settings.go", "return s.UndoRetries(now, lost)", "return nil"}},
 		catcher{"test/stories/ledger", "TestAQuotaThatTheRetryOfALostOneUndidIsPutBack"},
 	},
 	{
 		"quota: make a lost retry again, and not the change beneath it",
-		[]edit{{"shard/lost_decisions.go", "cmp.Or(s.undoRetries(lost, now), lost)", "lost"}},
+		[]edit{{"shard/rules/settings.go", "cmp.Or(s.UndoRetries(lost, now), lost)", "lost"}},
 		catcher{"internal/core/shard", "TestALostRetryThatReturnsAloneBringsTheQuotaBeneathIt"},
 	},
 	{
 		"quota: forget the changes that a stranded one replaces",
-		[]edit{{"shard/lost_decisions.go", "noteOutranked(s.Decision, s.Was)", ""}},
+		[]edit{{"shard/apply/settings_lost.go", "noteOutranked(s.Decision, s.Was)", ""}},
 		catcher{"internal/core/shard", "TestARetryUndoesNoLaterQuotaHoweverTheRejoinGoes"},
 	},
 	{
 		"door: let the lost retry of a quota undo a later change",
-		[]edit{{"shard/lost_decisions.go", " || onlyRetries(lost, now)", ""}},
+		[]edit{{"shard/rules/settings.go", " || OnlyRetries(lost, now)", ""}},
 		catcher{"test/stories/ledger", "TestALostRetryDoesNotUndoTheQuotaThatFollowedItsFirstAttempt"},
 	},
 	{
 		"door: forget the keys of the changes that led to a quota",
-		[]edit{{"shard/quota_keys.go", "for _, change := range history(d) {", "for _, change := range history(d)[:1] {"}},
+		[]edit{{"shard/rules/quota.go", "for _, change := range History(d) {", "for _, change := range History(d)[:1] {"}},
 		catcher{"test/stories/ledger", "TestRetriesOfQuotasKeepThePlacesOfTheirFirstAttempts"},
 	},
 	{
 		"door: drop a stranded move that found its home right",
-		[]edit{{"shard/decisions.go", "!changed[s.Tenant] && s.Decision.Home.Valid()", "false"}},
+		[]edit{{"shard/apply/settings.go", "!changed[s.Tenant] && s.Decision.Home.Valid()", "false"}},
 		catcher{"internal/core/shard", "TestAStrandedMoveThatFoundItsHomeRightIsMadeAgain"},
 	},
 	{
 		"door: set the home of a stranded move that handed its tenant over",
-		[]edit{{"shard/decisions.go", "!changed[s.Tenant] && ", ""}},
+		[]edit{{"shard/apply/settings.go", "!changed[s.Tenant] && ", ""}},
 		catcher{"internal/core/shard", "TestAStrandedMoveThatHandedItsTenantOverIsNotMadeAgain"},
 	},
 	{
 		"door: let a stranded retry ignore the pieces of its write",
-		[]edit{{"shard/resolve.go", "c.wholeWithForcedPiece(item, all); whole != nil", "c.wholeWithForcedPiece(item, all); false"}},
+		[]edit{{"shard/apply/ledger_replay.go", "c.WholeWithForcedPiece(item, all); whole != nil", "c.WholeWithForcedPiece(item, all); false"}},
 		catcher{"internal/core/shard", "TestAStrandedRetryDoesNotWriteAForcedPieceAgain"},
 	},
 	{
 		"door: let a stranded retry ignore the pieces of a closed write",
-		[]edit{{"shard/pieces.go", "whole == nil || whole.Write.Fingerprint", "whole.GetState() != ledger.Open || whole.Write.Fingerprint"}},
+		[]edit{{"shard/rules/ledger_pieces.go", "whole == nil || whole.Write.Fingerprint", "whole.GetState() != ledger.Open || whole.Write.Fingerprint"}},
 		catcher{"internal/core/shard", "TestAStrandedRetryDoesNotWriteAForcedPieceAgainOnceTheWholeIsClosed"},
 	},
 	{
@@ -319,67 +319,67 @@ var doorMutants = []mutant{
 	},
 	{
 		"door: let a retry write the record of a forced piece again",
-		[]edit{{"shard/commit.go", "cm.ledger.repeatsForcedPiece(c, r, fingerprint)", "false"}},
+		[]edit{{"shard/apply/commit.go", "cm.ledger.repeatsForcedPiece(c, r, fingerprint)", "false"}},
 		catcher{"internal/core/shard", "TestARetryDoesNotWriteTheRecordOfAForcedPieceAgain"},
 	},
 	{
 		"door: leave undone settings to a survivor that has died",
-		[]edit{{"shard/takeover.go", "rc.resolver.restoreUndoneSettings(c)", ""}},
+		[]edit{{"shard/apply/takeover.go", "rc.resolver.restoreUndoneSettings(c)", ""}},
 		catcher{"internal/core/shard", "TestAStrandedHomeIsMadeAgainThoughItsRejoinIsCutShort"},
 	},
 	{
 		"door: keep a stranded tenant's quota only in the region that undid it",
-		[]edit{{"shard/undone_settings.go", "case !isForTenant(setting, t):", "case false:"}},
+		[]edit{{"shard/apply/settings_undone.go", "case !rules.IsForTenant(setting, t):", "case false && !rules.IsForTenant(setting, t):"}},
 		catcher{"internal/core/shard", "TestEitherRegionCreatesAStrandedTenantWithItsQuotaThoughItsRejoinIsCutShort"},
 	},
 	{
 		"door: drop a replaced quota's key when a rejoin is cut short",
-		[]edit{{"shard/undone_settings.go", "rs.restoreUndoneQuotaKeys(c)", ""}},
+		[]edit{{"shard/apply/settings_undone.go", "rs.restoreUndoneQuotaKeys(c)", ""}},
 		catcher{"internal/core/shard", "TestAStrandedQuotaKeepsItsKeyThoughItsRejoinIsCutShort"},
 	},
 	{
 		"door: revive a quota's expired key when a rejoin is cut short",
-		[]edit{{"shard/undone_settings.go", "in.GetLast() > c.shardState.UndoFloor", "in != nil"}},
+		[]edit{{"shard/apply/settings_undone.go", "in.GetLast() > c.ShardState.UndoFloor", "in != nil"}},
 		catcher{"internal/core/shard", "TestARejoinThatIsCutShortRevivesNoExpiredKey"},
 	},
 	{
 		"door: create a stranded tenant again without the keys of its earlier quotas",
-		[]edit{{"shard/kind_quota.go", "c.noteStrandedQuotaKey(e)", ""}},
+		[]edit{{"shard/apply/kind_quota.go", "c.noteStrandedQuotaKey(e)", ""}},
 		catcher{"internal/core/shard", "TestAStrandedTenantReturnsWithTheKeysOfAllItsReplacedQuotas"},
 	},
 	{
 		"door: write a forced piece's record again with the stranded replay of its whole",
-		[]edit{{"shard/pieces.go", "whole == item || !ledger.IsRescued(whole)", "true"}},
+		[]edit{{"shard/rules/ledger_pieces.go", "whole == item || !ledger.IsRescued(whole)", "true"}},
 		catcher{"internal/core/shard", "TestTheStrandedReplayOfAWholeLeavesOutItsForcedPieces"},
 	},
 	{
 		"door: make the first of two stranded quotas again over the second",
-		[]edit{{"shard/undone_settings.go", "now.Serial > stranded.Serial", "false"}},
+		[]edit{{"shard/apply/settings_undone.go", "now.Serial > stranded.Serial", "false"}},
 		catcher{"internal/core/shard", "TestAStrandedQuotaIsMadeAgainThoughItsRejoinIsCutShort"},
 	},
 	{
 		"door: leave a stranded write open once its rescued item is closed",
-		[]edit{{"shard/namesakes.go", "other := c.otherListing(item); other != nil", "other := c.otherListing(item); other != nil && ledger.IsRescued(other)"}},
+		[]edit{{"shard/apply/ledger_same_key.go", "other := c.OtherListing(item); other != nil", "other := c.OtherListing(item); other != nil && ledger.IsRescued(other)"}},
 		catcher{"test/stories/ledger", "TestTheDiscardOfARescuedWriteClosesItsStrandedItem"},
 	},
 	{
 		"door: call a write discarded though it is in force",
-		[]edit{{"shard/namesakes.go", "v.made && !c.MetHidden", "false"}},
+		[]edit{{"shard/apply/ledger_same_key.go", "v.Made && !c.MetHidden", "false"}},
 		catcher{"internal/core/shard", "TestTheDiscardOfAWriteThatIsInForceSaysSo"},
 	},
 	{
 		"door: leave the pieces of a write open once it is made again",
-		[]edit{{"shard/pieces.go", "if piece.State == ledger.Open &&", "if false &&"}},
+		[]edit{{"shard/rules/ledger_pieces.go", "if piece.State == ledger.Open &&", "if false &&"}},
 		catcher{"internal/core/shard", "TestThePiecesOfAWriteAreClosedWhenItIsMadeAgain"},
 	},
 	{
 		"door: make a stranded write though its rescued item was discarded",
-		[]edit{{"shard/namesakes.go", "rescued.GetState() == ledger.Discarded", "false"}},
+		[]edit{{"shard/rules/ledger_same_key.go", "rescued.GetState() == ledger.Discarded", "false"}},
 		catcher{"test/stories/ledger", "TestAWriteThatIsRescuedAndThenStrandedIsDiscardedOnce"},
 	},
 	{
 		"door: make a stranded write again though its rescued item was made",
-		[]edit{{"shard/namesakes.go", "rescued.GetRemadeBy() != 0", "rescued.GetRemadeBy() == anyWrite"}},
+		[]edit{{"shard/rules/ledger_same_key.go", "rescued.GetRemadeBy() != 0", "rescued.GetRemadeBy() == anyWrite"}},
 		catcher{"test/stories/ledger", "TestAWriteThatIsRescuedAndThenStrandedIsMadeOnce"},
 	},
 	{

@@ -15,7 +15,7 @@ var editMutants = []mutant{
 	},
 	{
 		"take a check's ETag for that of an add beside it",
-		[]edit{{"shard/rework.go", "!op.Check && namesETag(op.Op)", "namesETag(op.Op)"}},
+		[]edit{{"shard/rules/ledger_rework.go", "!op.Check && NamesETag(op.Op)", "NamesETag(op.Op)"}},
 		catcher{shardTests, "TestTheETagOfACheckIsNotThatOfAnAddBesideIt"},
 	},
 	{
@@ -35,7 +35,7 @@ var editMutants = []mutant{
 	},
 	{
 		"give a repeat no results",
-		[]edit{{"shard/kind_write.go", "string(e.Asked.GetResults())", `""`}},
+		[]edit{{"shard/apply/kind_write.go", "string(e.Asked.GetResults())", `""`}},
 		stockSeeds,
 	},
 	{
@@ -45,62 +45,62 @@ var editMutants = []mutant{
 	},
 	{
 		"let an edit make a record too large",
-		[]edit{{"shard/asked.go", "len(document) > limits.RecordBytes", "false"}},
+		[]edit{{"shard/rules/commit_edits.go", "len(document) > limits.RecordBytes", "false"}},
 		catcher{shardTests, "TestLimitsHoldOnWhatIsWorkedOut"},
 	},
 	{
 		"replay the documents that an order left",
-		[]edit{{"shard/resolve.go", "if w.Asked != nil {", "if false {"}},
+		[]edit{{"shard/apply/ledger_replay.go", "if w.Asked != nil {", "if false {"}},
 		stockSeeds,
 	},
 	{
 		"replay an edit over a later put",
-		[]edit{{"shard/rework.go", "j.behind(own.Base) > j.fork, ", ""}},
+		[]edit{{"shard/rules/ledger_rework.go", "j.behind(own.Base) > j.fork, ", ""}},
 		editConflicts,
 	},
 	{
 		"take a put for the edit before it",
-		[]edit{{"shard/marks.go", " || own.Latest != last", ""}},
+		[]edit{{"shard/rules/ledger_marks.go", " || own.Latest != last", ""}},
 		editConflicts,
 	},
 	{
 		"replay a merge over a later add",
-		[]edit{{"shard/marks.go", "if op.Merge {", "if false {"}},
+		[]edit{{"shard/rules/ledger_marks.go", "if op.Merge {", "if false {"}},
 		editConflicts,
 	},
 	{
 		"judge no check at a replay",
-		[]edit{{"shard/rework.go", "!op.Check && !guardsAdd", "!guardsAdd"}},
+		[]edit{{"shard/rules/ledger_rework.go", "!op.Check && !guardsAdd", "!guardsAdd"}},
 		editConflicts,
 	},
 	{
 		"let a replayed add hide a later write from a put",
-		[]edit{{"shard/conflict.go", "j.beneathEdits(w.Ops[op].Key, lastSeq) > j.fork", "false"}},
+		[]edit{{"shard/rules/ledger_verdict.go", "j.beneathEdits(w.Ops[op].Key, lastSeq) > j.fork", "false"}},
 		catcher{shardTests, "TestAReplayedAddHidesNoLaterWrite"},
 	},
 	{
 		"let a retried add hide a later write from a merge",
-		[]edit{{"shard/retried.go", "append(mark.ClientsBefore, mark.Client)", "nil"}},
+		[]edit{{"shard/apply/ledger_retries.go", "append(mark.ClientsBefore, mark.Client)", "nil"}},
 		catcher{shardTests, "TestARetriedAddHidesNoLaterWrite"},
 	},
 	{
 		"let the replay of an early add hide that of a late one",
-		[]edit{{"shard/marks.go", "if m.follows[now.Replay] {", "if true {"}},
+		[]edit{{"shard/apply/ledger_marks.go", "if m.follows[now.Replay] {", "if true {"}},
 		catcher{shardTests, "TestAnAddThatWasForcedEarlyIsNotOverwritten"},
 	},
 	{
 		"replay an add before the put that it found",
-		[]edit{{"shard/stranded_edits.go", "append(minded, recordsBase)", "minded"}},
+		[]edit{{"shard/rules/ledger_earlier_edits.go", "append(minded, RecordsBase)", "minded"}},
 		catcher{shardTests, "TestAddsWaitForAPutOrAMergeAndNotForEachOther"},
 	},
 	{
 		"keep the marks of a write that is undone",
-		[]edit{{"shard/kind_write.go", "c.keepMarks(e, -1)", ""}},
+		[]edit{{"shard/apply/kind_write.go", "c.keepMarks(e, -1)", ""}},
 		catcher{shardTests, "TestMarksAreUndoneWithTheirWrite"},
 	},
 	{
 		"forget a merge that had no room for its marks",
-		[]edit{{"shard/rework.go", "own.UnmarkedMerge > j.fork, ", ""}},
+		[]edit{{"shard/rules/ledger_rework.go", "own.UnmarkedMerge > j.fork, ", ""}},
 		catcher{shardTests, "TestTooManyMarksLeaveOnlyWhatMightConflictInDoubt"},
 	},
 	{
@@ -110,7 +110,7 @@ var editMutants = []mutant{
 	},
 	{
 		"force an add that may be in force",
-		[]edit{{"shard/rework.go", "if item.MayBeInForce {", "if false {"}},
+		[]edit{{"shard/rules/ledger_rework.go", "if item.MayBeInForce {", "if false {"}},
 		catcher{shardTests, "TestARescuedAddIsNeverCountedTwice"},
 	},
 }

@@ -14,72 +14,72 @@ var (
 var feedMutants = []mutant{
 	{
 		"feed: show a write that has not crossed the link",
-		[]edit{{"shard/feed.go", "f.view.delivered, f.q.Deposed", "f.view.Outbox.End, f.q.Deposed"}},
+		[]edit{{"shard/reads/feed.go", "f.View.Delivered, f.q.Deposed", "f.View.Outbox.End, f.q.Deposed"}},
 		feedThroughACut,
 	},
 	{
 		"feed: show records that have not crossed the link",
-		[]edit{{"shard/feed_walk.go", "min(f.place.At.Of(origin), f.safeThrough(origin))", "f.place.At.Of(origin)"}},
+		[]edit{{"shard/reads/feed_walk.go", "min(f.place.At.Of(origin), f.safeThrough(origin))", "f.place.At.Of(origin)"}},
 		feedThroughACut,
 	},
 	{
 		"feed: show stranded entries",
-		[]edit{{"shard/feed_logs.go", "if by == 0 {", "if by == 0 || true {"}},
+		[]edit{{"shard/reads/feed_logs.go", "if by == 0 {", "if by == 0 || true {"}},
 		feedThroughACut,
 	},
 	{
 		"feed: give a new owner's writes before the old one's",
-		[]edit{{"shard/inbox.go", "c.noteHandovers(e)", ""}},
+		[]edit{{"shard/apply/inbox.go", "c.noteHandovers(e)", ""}},
 		feedThroughMoves,
 	},
 	{
 		"feed: go on from an entry that has been stranded",
-		[]edit{{"shard/feed.go", "offset <= log.End && by != 0:", "offset <= log.End && by != 0 && false:"}},
+		[]edit{{"shard/reads/feed.go", "offset <= log.End && by != 0:", "offset <= log.End && by != 0 && false:"}},
 		feedThroughRivals,
 	},
 	{
 		"feed: leave a consumer with a tenant that was undone",
-		[]edit{{"shard/feed_walk.go", "ledgerIsDue := p.Undone", "ledgerIsDue := false"}},
+		[]edit{{"shard/reads/feed_walk.go", "ledgerIsDue := p.Undone", "ledgerIsDue := false"}},
 		feedThroughRivals,
 	},
 	{
 		"feed: go on from an offset that was used again",
-		[]edit{{"shard/feed.go", "f.place.Check != f.checkOf(f.reach)", "false"}},
+		[]edit{{"shard/reads/feed.go", "f.place.Check != f.checkOf(f.reach)", "false"}},
 		feedThroughALoss,
 	},
 	{
 		"feed: wait for ever for an entry that was lost",
-		[]edit{{"shard/feed.go", "case f.q.IsProbe() && (", "case false && ("}},
+		[]edit{{"shard/reads/feed.go", "case f.q.IsProbe() && (", "case false && ("}},
 		feedThroughALoss,
 	},
 	{
 		"feed: pass the writes that follow a snapshot before that is given",
-		[]edit{{"shard/feed_walk.go", `case w.Moment != "" && item.Seq > w.Seq`, "case false"}},
+		[]edit{{"shard/reads/feed_walk.go", `case w.Moment != "" && item.Seq > w.Seq`, "case false"}},
 		feedOfABusyTenant,
 	},
 	{
 		"feed: read each page of a tenant as it is now",
-		[]edit{{"shard/feed_walk.go", "Moment: pb.NilIfEmpty(w.Moment), ", ""}},
+		[]edit{{"shard/reads/feed_walk.go", "Moment: pb.NilIfEmpty(w.Moment), ", ""}},
 		feedOfABusyTenant,
 	},
 	{
 		"feed: pass over what was trimmed",
-		[]edit{{"shard/feed_logs.go", "f.fallBehind()", "f.place.At.Raise(origin, f.view.Log(origin).Trimmed)"}},
+		[]edit{{"shard/reads/feed_logs.go", "f.fallBehind()", "f.place.At.Raise(origin, f.View.Log(origin).Trimmed)"}},
 		feedStory("TestASlowConsumerGetsAReset"),
 	},
 	{
 		"feed: show the writes of a deleted tenant",
-		[]edit{{"shard/feed_logs.go", "case f.wasDeleted(e):", "case false:"}},
+		[]edit{{"shard/reads/feed_logs.go", "case f.wasDeleted(e):", "case false:"}},
 		feedStory("TestADeletedTenantsWritesAreLeftOutAndItsNameBeginsAgain"),
 	},
 	{
 		"feed: forget that writes were left out for a deletion",
-		[]edit{{"shard/feed_logs.go", "f.relyOn(d.Origin, d.Offset)", ""}},
+		[]edit{{"shard/reads/feed_logs.go", "f.relyOn(d.Origin, d.Offset)", ""}},
 		feedStory("TestTheWritesThatWereLeftOutForADeletionCountAsUndoneWithIt"),
 	},
 	{
 		"feed: tell a slow consumer of no tenant that was purged",
-		[]edit{{"shard/feed_walk.go", ", schema.Deletions}", "}"}},
+		[]edit{{"shard/reads/feed_walk.go", ", schema.Deletions}", "}"}},
 		feedStory("TestAConsumerThatTheLogsHaveOutrunHearsOfEachDeletionSinceItsCursor"),
 	},
 	{
@@ -89,7 +89,7 @@ var feedMutants = []mutant{
 	},
 	{
 		"feed: give only the first operation of a write",
-		[]edit{{"shard/feed_logs.go", "Ops: e.Ops}", "Ops: e.Ops[:min(len(e.Ops), 1)]}"}},
+		[]edit{{"shard/reads/feed_logs.go", "Ops: e.Ops}", "Ops: e.Ops[:min(len(e.Ops), 1)]}"}},
 		catcher{"test/simulation", "TestSeedsWithConsumers"},
 	},
 	{
@@ -119,17 +119,17 @@ var feedMutants = []mutant{
 	},
 	{
 		"feed: take one deletion of a name for all",
-		[]edit{{"shard/feed_walk.go", "d != nil && !f.reached(", "d != nil && !w.GaveDeleted && !f.reached("}},
+		[]edit{{"shard/reads/feed_walk.go", "d != nil && !f.reached(", "d != nil && !w.GaveDeleted && !f.reached("}},
 		feedStory("TestATenantGetsItsResetIfItsNamesSecondDeletionIsStranded"),
 	},
 	{
 		"feed: call a place undone though nothing that it showed is",
-		[]edit{{"shard/feed_walk.go", "p.Shown = p.Walk.Since.CloneVT()", ""}},
+		[]edit{{"shard/reads/feed_walk.go", "p.Shown = p.Walk.Since.CloneVT()", ""}},
 		feedStory("TestAConsumerThatBeganInACutIsNotToldUndoneAfterATakeover"),
 	},
 	{
 		"feed: give the writes of a tenant that was skipped",
-		[]edit{{"shard/feed_logs.go", " && f.isSkipped(item.Tenant):", " && false:"}},
+		[]edit{{"shard/reads/feed_logs.go", " && f.isSkipped(item.Tenant):", " && false:"}},
 		feedStory("TestALostRecordHoldsUpOnlyItsTenantAndOnlyUntilItIsReplaced"),
 	},
 	{

@@ -4,7 +4,7 @@ package mutants
 var forkMutants = []mutant{
 	{
 		"forks: see no fork",
-		[]edit{{"shard/judge.go", "case a.ForkedFrom(b) &&", "case false &&"}},
+		[]edit{{"shard/apply/rejoin_judge.go", "case a.ForkedFrom(b) &&", "case false &&"}},
 		catcher{"test/stories/olddisks", "TestTheSideOfAForkThatServesGoesOnUntilAnOperatorChooses"},
 	},
 	{
@@ -54,7 +54,7 @@ var forkMutants = []mutant{
 	},
 	{
 		"forks: let two shards that have forgotten confirm each other",
-		[]edit{{"shard/judge.go", "remembers := !mayLackEntries(b) && ", "remembers := "}},
+		[]edit{{"shard/apply/rejoin_judge.go", "remembers := !mayLackEntries(b) && ", "remembers := "}},
 		catcher{"test/stories/olddisks", "TestTwoShardsThatHaveBothForgottenWaitForARecovery"},
 	},
 	{
@@ -64,13 +64,13 @@ var forkMutants = []mutant{
 	},
 	{
 		"forks: let a shard with no grant confirm another",
-		[]edit{{"shard/judge.go", " && m.PeerStanding.Granted", ""}},
-		catcher{"internal/core/shard", "TestOnlyAPeerShardThatRemembersOrAWordConfirms"},
+		[]edit{{"shard/apply/rejoin_judge.go", " && m.PeerStanding.Granted", ""}},
+		catcher{"internal/core/shard/apply", "TestOnlyAPeerShardThatRemembersOrAWordConfirms"},
 	},
 	{
 		"forks: judge a command of 0.1.0 by the new rules",
-		[]edit{{"shard/judge.go", "case m.PeerStanding == nil:", "case false:"}},
-		catcher{"internal/core/shard", "TestOnlyAPeerShardThatRemembersOrAWordConfirms"},
+		[]edit{{"shard/apply/rejoin_judge.go", "case m.PeerStanding == nil:", "case false:"}},
+		catcher{"internal/core/shard/apply", "TestOnlyAPeerShardThatRemembersOrAWordConfirms"},
 	},
 	{
 		"forks: use a word for a later history",
@@ -82,7 +82,7 @@ var forkMutants = []mutant{
 	},
 	{
 		"forks: answer from a key that is older than a recovery",
-		[]edit{{"shard/commit.go", "if c.isFromBeforeRecovery(first)", "if false"}},
+		[]edit{{"shard/apply/commit.go", "if c.isFromBeforeRecovery(first)", "if false"}},
 		catcher{"test/stories/olddisks", "TestEarlierKeysAreRefusedAfterARecovery"},
 	},
 	{
@@ -102,7 +102,7 @@ var forkMutants = []mutant{
 	},
 	{
 		"forks: end the refusal of a survivor's old keys at the rejoin",
-		[]edit{{"shard/words.go", "if word != nil && a.MayHaveForgotten() {", "if false {"}},
+		[]edit{{"shard/apply/takeover_words.go", "if word != nil && a.MayHaveForgotten() {", "if false {"}},
 		catcher{"test/stories/olddisks", "TestAKeyThatASurvivorUsedAgainAndForgotIsRefusedAfterTheRejoin"},
 	},
 	{
@@ -113,6 +113,6 @@ var forkMutants = []mutant{
 }
 
 // unaskedRecovery lets two shards that have both forgotten go on, so that the guards beneath that rule can be tested.
-var unaskedRecovery = edit{"shard/judge.go", "case !bothForgot(a.ShardState, m):", "case true:"}
+var unaskedRecovery = edit{"shard/apply/rejoin_judge.go", "case !bothForgot(a.ShardState, m):", "case true:"}
 
 func init() { mutants = append(mutants, forkMutants...) }

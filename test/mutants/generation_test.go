@@ -62,12 +62,12 @@ var generationMutants = []mutant{
 	},
 	{
 		"generation: add any margin",
-		[]edit{{"shard/margins.go", "margin <= mostMargins", "true"}},
+		[]edit{{"shard/apply/takeover_margins.go", "margin <= mostMargins", "true"}},
 		catcher{"internal/core/shard", "TestTakeoversCannotPassTheNextGeneration"},
 	},
 	{
 		"generation: move a tenant into the next one",
-		[]edit{{"shard/raise.go", "has%generation.Step >= keyspace.MostRise", "false"}},
+		[]edit{{"shard/apply/handover_raise.go", "has%generation.Step >= keyspace.MostRise", "false"}},
 		catcher{"internal/core/shard", "TestMovesCannotPassTheNextGeneration"},
 	},
 	{
@@ -77,12 +77,12 @@ var generationMutants = []mutant{
 	},
 	{
 		"generation: count that of a stranded creation twice",
-		[]edit{{"shard/raise.go", "counted = generation.Epochs(creation.Write.EpochBumps)", "counted = 0"}},
+		[]edit{{"shard/apply/handover_raise.go", "counted = generation.Epochs(creation.Write.EpochBumps)", "counted = 0"}},
 		catcher{"internal/core/shard", "TestAStrandedCreationIsMadeAgainWithoutCountingItsGenerationTwice"},
 	},
 	{
 		"generation: order a returning disk's decision without it",
-		[]edit{{"shard/lost_decisions.go", "compareGenerations(lost, now); order != 0", "0; order != 0"}},
+		[]edit{{"shard/rules/settings.go", "compareGenerations(lost, now); order != 0", "0; order != 0"}},
 		catcher{"test/stories/ledger", "TestALostQuotaReplacesOneThatWasCutOffAfterAForgottenEpochBump"},
 	},
 	{

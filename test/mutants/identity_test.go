@@ -232,7 +232,7 @@ var identityMutants = []mutant{
 	},
 	{
 		"identity: open a parcel that was sealed before the shard returned on old disks",
-		[]edit{{"shard/losses.go", "loss.Region == region && loss.Cause == causeRestart", "loss.Region == region && false"}},
+		[]edit{{"shard/losses.go", "loss.Region == region && loss.Cause == apply.CauseRestart", "loss.Region == region && false"}},
 		catcher{"test/stories/moves", "TestAParcelOfAMoveThatWasLostMakesNoSecondWriter"},
 	},
 	{
@@ -277,13 +277,13 @@ var identityMutants = []mutant{
 	},
 	{
 		"identity: re-seed below an epoch bump that the lost disks had used",
-		[]edit{{"shard/judge.go", " || m.LacksEpochBump", ""}},
-		catcher{"internal/core/shard", "TestASurrenderIsAnsweredOnlyPastTheOldLeaseAndTheLastEpochBump"},
+		[]edit{{"shard/apply/rejoin_judge.go", " || m.LacksEpochBump", ""}},
+		catcher{"internal/core/shard/apply", "TestASurrenderIsAnsweredOnlyPastTheOldLeaseAndTheLastEpochBump"},
 	},
 	{
 		"identity: re-seed while the last founding's lease may run",
-		[]edit{{"shard/judge.go", "m.OldLeaseMayRun || ", ""}},
-		catcher{"internal/core/shard", "TestASurrenderIsAnsweredOnlyPastTheOldLeaseAndTheLastEpochBump"},
+		[]edit{{"shard/apply/rejoin_judge.go", "m.OldLeaseMayRun || ", ""}},
+		catcher{"internal/core/shard/apply", "TestASurrenderIsAnsweredOnlyPastTheOldLeaseAndTheLastEpochBump"},
 	},
 }
 

@@ -8,8 +8,8 @@ var unmarkedPages = edit{"raft/replica/reassemble.go", "return applied.Reassembl
 var retractions = catcher{shardTests, "TestEveryKindIsRetractedWithoutATrace"}
 
 // forgottenKey is in a shared table, where nothing reads it and no client can see it.
-var forgottenKey = edit{"shard/kind_write.go", "l.keepTombstones(c, e)", `l.keepTombstones(c, e)
-c.set(c.FiledDeletes(e.Tenant, fmt.Sprint(e.Epoch, e.Seq)), nil)`}
+var forgottenKey = edit{"shard/apply/kind_write.go", "l.keepTombstones(c, e)", `l.keepTombstones(c, e)
+c.Set(c.FiledDeletes(e.Tenant, fmt.Sprint(e.Epoch, e.Seq)), nil)`}
 
 // ledgerMutants are in what a damaged or returning disk gives the ledger, and in the shard's tables and kinds of entry.
 var ledgerMutants = []mutant{
@@ -35,12 +35,12 @@ var ledgerMutants = []mutant{
 	},
 	{
 		"take an earlier use of a key for the retry of a piece",
-		[]edit{{"shard/keyed_pieces.go", " || retry.Epoch <= writtenEpoch(piece)", ""}},
+		[]edit{{"shard/rules/ledger_pieces.go", " || retry.Epoch <= writtenEpoch(piece)", ""}},
 		catcher{shardTests, "TestOnlyTheRetryOfTheirWriteSupersedesPiecesThatHaveNoWhole"},
 	},
 	{
 		"close a whole write that an earlier one is about to undo",
-		[]edit{{"shard/pieces.go", "if c.followsOpenWrite(whole) {", "if false {"}},
+		[]edit{{"shard/apply/ledger_pieces.go", "if c.FollowsOpenWrite(whole) {", "if false {"}},
 		catcher{shardTests, "TestAWholeWriteStaysOpenBehindAnEarlierWriteToItsRecord"},
 	},
 	{
@@ -55,17 +55,17 @@ var ledgerMutants = []mutant{
 	},
 	{
 		"keep the decision of an undone setting",
-		[]edit{{"shard/entry.go", "c.setDecision(s, s.Was)", "_ = s"}},
+		[]edit{{"shard/apply/entry.go", "c.setDecision(s, s.Was)", "_ = s"}},
 		retractions,
 	},
 	{
 		"trim a tenant's history for a handover that may be undone",
-		[]edit{{"shard/handover.go", "case origin == c.here && !c.beforeThirdRelease:", "case false:"}},
+		[]edit{{"shard/apply/handover.go", "case origin == c.Here && !c.BeforeThirdRelease:", "case false:"}},
 		retractions,
 	},
 	{
 		"keep whichever stranded use of a quota's key is filed last",
-		[]edit{{"shard/quota_keys.go", "cameBefore(c.Get(key), d)", "true"}},
+		[]edit{{"shard/apply/quota_change.go", "rules.CameBefore(c.Get(key), d)", "true"}},
 		catcher{shardTests, "TestEveryKindLeavesTheRegionsWithTheSameTables"},
 	},
 	{

@@ -22,22 +22,22 @@ var memoryMutants = []mutant{
 		catcher{"test/stories/budgets", "TestCommitsThatFreeNothingDoNotUseUpTheRoomForDeletes"}),
 	{
 		"tenants: take a tenant that was evicted for one that does not exist",
-		[]edit{{"shard/tenantcache.go", "case x.partial.Load():", "case false:"}},
+		[]edit{{"shard/cache/tenants.go", "case x.Partial.Load():", "case false:"}},
 		catcher{"test/stories/requests", "TestTenantsThatAreNotCachedAreWrittenTakenOverAndReseeded"},
 	},
 	{
 		"tenants: let a slow fetch overwrite a newer row",
-		[]edit{{"shard/tenantcache.go", "defer x.mu.Unlock()\n\tif r := t.behind.Load(); r != nil {", "defer x.mu.Unlock()\n\tif r := t.behind.Load(); false {"}},
+		[]edit{{"shard/cache/tenants.go", "defer x.mu.Unlock()\n\tif r := t.Behind.Load(); r != nil {", "defer x.mu.Unlock()\n\tif r := t.Behind.Load(); false {"}},
 		catcher{"internal/core/shard", "TestASlowFetchDoesNotCacheAnOldRow"},
 	},
 	{
 		"tenants: fill an entry that was evicted",
-		[]edit{{"shard/tenantcache.go", "if !t.evicted {\n\t\tt.setRow(r)", "if true {\n\t\tt.setRow(r)"}},
+		[]edit{{"shard/cache/tenants.go", "if !t.evicted {\n\t\tt.setRow(r)", "if true {\n\t\tt.setRow(r)"}},
 		catcher{"internal/core/shard", "TestASlowFetchDoesNotCacheAnOldRow"},
 	},
 	{
 		"tenants: evict a row that a batch has changed",
-		[]edit{{"shard/tenantcache.go", " && !t.pinned.Load()", ""}},
+		[]edit{{"shard/cache/tenants.go", " && !t.pinned.Load()", ""}},
 		catcher{"internal/core/shard", "TestARowThatABatchIsChangingStaysCached"},
 	},
 	{

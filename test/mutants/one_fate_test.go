@@ -4,22 +4,22 @@ package mutants
 var oneFateMutants = []mutant{
 	{
 		"take another tenant's write for a retry",
-		[]edit{{"shard/namesakes.go", "if s.isAnothers(item, now) {", "if false {"}},
+		[]edit{{"shard/rules/ledger_same_key.go", "if s.IsAnothers(item, now) {", "if false {"}},
 		catcher{"test/stories/deletions", "TestAnotherTenantsWriteIsNoRetryOfAStrandedOne"},
 	},
 	{
 		"close another tenant's item with a write's own",
-		[]edit{{"shard/namesakes.go", " && c.ofOneTenant(item, of, c)", ""}},
+		[]edit{{"shard/apply/ledger_same_key.go", " && c.OfOneTenant(item, of, c)", ""}},
 		catcher{"test/stories/deletions", "TestADecisionAboutAWriteSparesAnotherTenantsUnderTheSameKey"},
 	},
 	{
 		"resolve the retry of a resolved write",
-		[]edit{{"shard/resolves.go", "!s.beforeThirdRelease && s.repeatsDisplaced(item, now)", "false"}},
+		[]edit{{"shard/rules/ledger_resolves.go", "!s.BeforeThirdRelease && s.repeatsDisplaced(item, now)", "false"}},
 		catcher{"test/stories/ledger", "TestAResolvedWriteIsNotResolvedAgain"},
 	},
 	{
 		"purge what is noted of another tenant's stranded entries",
-		[]edit{{"shard/kind_purge.go", "removal.SparesNotes = !c.beforeThirdRelease", ""}},
+		[]edit{{"shard/apply/kind_purge.go", "removal.SparesNotes = !c.BeforeThirdRelease", ""}},
 		catcher{"test/stories/deletions", "TestAPurgeLeavesAnotherTenantsStrandedEditsInOrder"},
 	},
 	{
@@ -29,12 +29,12 @@ var oneFateMutants = []mutant{
 	},
 	{
 		"take a stranded retry for a later write",
-		[]edit{{"shard/order.go", " || j.retriesEarlier(r, remade)", ""}},
+		[]edit{{"shard/rules/ledger_order.go", " || j.retriesEarlier(r, remade)", ""}},
 		catcher{"test/stories/ledger", "TestAStrandedRetryOfAnEarlierWriteIsNoConflict"},
 	},
 	{
 		"look behind a retry without minding the edits that it replaced",
-		[]edit{{"shard/retried.go", "seq := j.lastForeign(mark)", "seq := uint64(0)"}},
+		[]edit{{"shard/rules/ledger_retries.go", "seq := j.lastForeign(mark)", "seq := uint64(0)"}},
 		catcher{"test/stories/ledger", "TestRetriesOfEarlierWritesAreNoConflictAndHideNone"},
 	},
 }

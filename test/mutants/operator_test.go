@@ -58,12 +58,12 @@ var operatorMutants = []mutant{
 	},
 	{
 		"operator: let the standing word hide a loss",
-		[]edit{{"shard/takeover.go", "r.Lossy && !r.Unlisted", "r.Lossy && !r.Presumed"}},
+		[]edit{{"shard/apply/takeover.go", "r.Lossy && !r.Unlisted", "r.Lossy && !r.Presumed"}},
 		catcher{"test/stories/olddisks", "TestAFalseStandingWordUndoesNothingThatBothRegionsHad"},
 	},
 	{
 		"operator: answer from a key that grew old while the region was down",
-		[]edit{{"shard/key_doubts.go", " && window.ToUnixMs-used < LongBehind.Milliseconds()", ""}},
+		[]edit{{"shard/apply/idempotency_doubts.go", " && window.ToUnixMs-used < LongBehind.Milliseconds()", ""}},
 		catcher{"test/stories/copies", "TestAStopOfTheWholeClusterRefusesOnlyKeysThatGrewOld"},
 	},
 }

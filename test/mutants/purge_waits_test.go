@@ -9,7 +9,7 @@ var purgeWaitMutants = []mutant{
 		"shard/mirror/standins.go", "!pass.inDoubt && !pass.partial", "!pass.partial",
 		catcher{"test/stories/damage", "TestAPurgeWaitsForTheNodeWhoseOldBankMayHaveARecord"}),
 	oneEdit("say purged while a lost write keeps the dictionaries",
-		"shard/purge_logs.go", "leftover != nil && leftover.Dropped == nil", "false",
+		"shard/reads/deletions.go", "leftover != nil && leftover.Dropped == nil", "false",
 		catcher{deletionStories, "TestADeletionKeepsTheDictionaryOfANamesakesLostWrite"}),
 }
 

@@ -4,12 +4,12 @@ package mutants
 var putOffMutants = []mutant{
 	{
 		"feed: drop the writes that a reset put off",
-		[]edit{{"shard/feed_put_off.go", "for w.PutOff > 0 &&", "for false &&"}},
+		[]edit{{"shard/reads/feed_put_off.go", "for w.PutOff > 0 &&", "for false &&"}},
 		catcher{"test/stories/feed", "TestAResetEndsThoughItTakesLongerThanTheRetention"},
 	},
 	{
 		"feed: put off writes without bound",
-		[]edit{{"shard/feed_put_off.go", " || ms.bytesOf(h.scoped)+size > ms.memoryBytes/4", ""}},
+		[]edit{{"shard/reads/feed_put_off.go", " || ms.bytesOf(h.scoped)+size > ms.memoryBytes/4", ""}},
 		catcher{"test/stories/feed", "TestASlowResetKeepsOnlySoManyWrites"},
 	},
 }

@@ -45,10 +45,10 @@ var repairMutants = []mutant{
 		"raft/replica/unfiled.go", "can && er.log.head.Diverged", "can && false",
 		catcher{"test/stories/damage", "TestAReplicaThatDiffersFallsSilentKeepsItsFilesAndIsRebuilt"}),
 	oneEdit("divergence: count a deletion that a filter let through",
-		"shard/idempotency.go", "c.isStored(under)", "true",
+		"shard/apply/idempotency.go", "c.isStored(under)", "true",
 		catcher{"internal/core/shard", "TestTheChecksumOfAnUndoDoesNotGoByTheBloomFilter"}),
 	oneEdit("divergence: undo by a filter, in an old cluster",
-		"shard/idempotency.go", "c.isStored(under)", "true",
+		"shard/apply/idempotency.go", "c.isStored(under)", "true",
 		catcher{"test/simulation", "TestSeedsOfOldClusters"}),
 	oneEdit("divergence: condemn by the running checksum alone",
 		"raft/replica/divergence.go", "reconciled(ck.compared, theirs)", "theirs",
@@ -66,10 +66,10 @@ var repairMutants = []mutant{
 		"raft/replica/unfiled.go", "er.abandoned() || er.log.head.MayHaveLed", "er.abandoned() || er.log.head.Diverged",
 		catcher{"test/stories/damage", "TestAReplicaThatNeverLedFilesNothingAndListsNoLoss"}),
 	oneEdit("divergence: file a write that the other region has replaced",
-		"shard/diverged_writes.go", "comesAfter(now.Place(), w) || ", "",
+		"shard/reads/rescue_diverged_writes.go", "comesAfter(now.Place(), w) || ", "",
 		catcher{"test/stories/damage", "TestNoWriteThatIsInForceGoesToTheLedger"}),
 	oneEdit("divergence: take a leader's state that is out of date",
-		"shard/alignment.go", "leaders.EntriesUnaligned != c.state.EntriesUnaligned", "false",
+		"shard/apply/earlier_releases.go", "leaders.EntriesUnaligned != c.State.EntriesUnaligned", "false",
 		catcher{"internal/core/shard", "TestALeadersStateIsIgnoredIfAnEntryCameBetween"}),
 	oneEdit("divergence: compare only the outline of the state",
 		"shard/checksum.go", "if s.state.Aligned {", "if false {",
@@ -91,7 +91,7 @@ var repairMutants = []mutant{
 		catcher{"internal/core/storage/segments", "TestWideDamageIsListedOnlyAsFastAsItIsDealtWith"}),
 	{
 		"repair: name a reassembly's entries by an outdated state",
-		[]edit{{"shard/reassembled.go", "return misnames &&", "return false && misnames &&"}},
+		[]edit{{"shard/apply/damage_reassembled.go", "return misnames &&", "return false && misnames &&"}},
 		catcher{"test/stories/damage", "TestAReassemblyWithAnOutdatedStateFilesNoWriteThatIsInForce"},
 	},
 	{
@@ -111,7 +111,7 @@ var repairMutants = []mutant{
 	},
 	{
 		"repair: take an item that a re-seed went without for one that never existed",
-		[]edit{{"shard/lacking.go", `c.state.ItemsSetAside = c.lacksItems("")`, ""}},
+		[]edit{{"shard/apply/damage_lacking.go", `c.State.ItemsSetAside = c.LacksItems("")`, ""}},
 		catcher{"internal/core/shard", "TestAnothersTenantHasNoPartInAWriteWhoseCreationAReseedWentWithout"},
 	},
 	{
@@ -126,17 +126,17 @@ var repairMutants = []mutant{
 	},
 	{
 		"repair: answer a retry from an older use of its key while its item is missing",
-		[]edit{{"shard/lostitems.go", "(len(names) > 1 || first.Epoch <= ledger.EpochOf(name))", "len(names) > 1"}},
+		[]edit{{"shard/apply/ledger_lost_items.go", "(len(names) > 1 || first.Epoch <= ledger.EpochOf(name))", "(len(names) > 1 || false && first.Epoch <= ledger.EpochOf(name))"}},
 		catcher{"internal/core/shard", "TestARetryIsNotAnsweredFromAnOlderUseOfItsKeyWhileItsItemIsMissing"},
 	},
 	{
 		"repair: close a namesake on the word of a missing item",
-		[]edit{{"shard/namesakes.go", "c.surelySame(item, of)", "!c.different(item, of)"}},
+		[]edit{{"shard/apply/ledger_same_key.go", "c.SurelySame(item, of)", "!c.Different(item, of)"}},
 		catcher{"internal/core/shard", "TestADecisionClosesNoOtherUseOfItsKeyWhileAnItemIsMissing"},
 	},
 	{
 		"repair: forget the retry of an item that is set aside",
-		[]edit{{"shard/namesakes.go", "l.mayRepeatHidden(c, e.Tenant, e.IdempotencyKey)", "false"}},
+		[]edit{{"shard/apply/ledger_same_key.go", "l.mayRepeatHidden(c, e.Tenant, e.IdempotencyKey)", "false"}},
 		catcher{"internal/core/shard", "TestAWriteIsNotMadeTwiceThoughItsRetryCameWhileItsItemWasSetAside"},
 	},
 	{
@@ -301,37 +301,37 @@ var repairMutants = []mutant{
 	},
 	{
 		"repair: say that a record is missing which was lost before a re-seed",
-		[]edit{{"shard/snapshot.go", "return portable, keyspace.StandIn(n.lost[string(d.Key)], d.Checksum)", "return keyspace.LackingKey(portable), lackingNote(d.Checksum)"}},
+		[]edit{{"shard/snapshot.go", "return portable, keyspace.StandIn(n.lost[string(d.Key)], d.Checksum)", "return keyspace.LackingKey(portable), apply.LackingNote(d.Checksum)"}},
 		catcher{"test/stories/damage", "TestARecordThatIsLostAtTheSenderDoesNotHoldUpAReseed"},
 	},
 	{
 		"repair: let a re-seed replace a sound record with a stand-in",
-		[]edit{{"shard/snapshot.go", "seed.Lost, size = append(seed.Lost, l), size+int(l.Size)", "_ = l"}, {"shard/staging.go", "!state.MayHaveStandIns || spent", "true"}},
+		[]edit{{"shard/snapshot.go", "seed.Lost, size = append(seed.Lost, l), size+int(l.Size)", "_ = l"}, {"shard/apply/reseed_staging.go", "!state.MayHaveStandIns || spent", "true"}},
 		catcher{"test/stories/damage", "TestAReseedKeepsARecordThatTheSenderHasWrittenOff"},
 	},
 	{
 		"repair: let a re-seed drop a sound item of the ledger",
-		[]edit{{"shard/standins.go", "return notedAsLacking(portable, value)", "return nil"}, {"shard/staging.go", "!state.MayHaveStandIns || spent", "true"}},
+		[]edit{{"shard/apply/damage_stand_ins.go", "return notedAsLacking(portable, value)", "return nil"}, {"shard/apply/reseed_staging.go", "!state.MayHaveStandIns || spent", "true"}},
 		catcher{"test/stories/damage", "TestAReseedKeepsAnItemOfTheLedgerThatTheSenderHasWrittenOff"},
 	},
 	{
 		"repair: finish a re-seed while the only node that may have a record is down",
-		[]edit{{"shard/mirror/reseed.go", "if !conclusive {", "if false {"}, {"shard/staging.go", "!state.MayHaveStandIns || spent", "true"}},
+		[]edit{{"shard/mirror/reseed.go", "if !conclusive {", "if false {"}, {"shard/apply/reseed_staging.go", "!state.MayHaveStandIns || spent", "true"}},
 		catcher{"test/stories/damage", "TestAReseedWaitsForTheOnlyNodeThatMayHaveARecord"},
 	},
 	{
 		"repair: delete the old bank while the new one has a stand-in",
-		[]edit{{"shard/staging.go", "!state.MayHaveStandIns || spent", "true"}},
+		[]edit{{"shard/apply/reseed_staging.go", "!state.MayHaveStandIns || spent", "true"}},
 		catcher{"internal/core/shard", "TestTheOldBankIsKeptUntilTheNewOneIsWhole"},
 	},
 	{
 		"repair: keep a stand-in although its record has been found",
-		[]edit{{"shard/standins.go", "c.set(key, r.Values[i])", "_ = key"}},
+		[]edit{{"shard/apply/damage_stand_ins.go", "c.Set(key, r.Values[i])", "_ = key"}},
 		catcher{"test/stories/damage", "TestAStandInGivesWayToItsRecordOnceThatIsFound"},
 	},
 	{
 		"repair: erase a replica that has moved away while the shard has a stand-in",
-		[]edit{{"shard/standins.go", "return s.state.MayHaveStandIns", "return false"}},
+		[]edit{{"shard/damage.go", "return s.state.MayHaveStandIns", "return false"}},
 		catcher{"test/stories/olddisks", "TestAnOldDiskThatHasMovedAwayKeepsItsKeysWhileTheShardHasAStandIn"},
 	},
 	{
@@ -396,7 +396,7 @@ var repairMutants = []mutant{
 	},
 	{
 		"repair: take a record that an older checkpoint lacks for deleted",
-		[]edit{{"shard/lost_deletes.go", "list.Through == nil ||", "true ||"}},
+		[]edit{{"shard/rules/ledger_lost_deletes.go", "list.Through == nil ||", "true ||"}},
 		catcher{"test/stories/damage", "TestARecordThatAnOlderCheckpointLacksIsNotTakenForDeleted"},
 	},
 	{
@@ -406,12 +406,12 @@ var repairMutants = []mutant{
 	},
 	{
 		"repair: look up no later put in the kept lists",
-		[]edit{{"shard/ledger.go", "rs.fileDeletesAfter(c, f.writes)", ""}},
+		[]edit{{"shard/apply/ledger.go", "rs.fileDeletesAfter(c, f.writes)", ""}},
 		catcher{"test/stories/ledger", "TestTheLostDeleteOfARecordIsFiledThoughItsPutComesOnALaterDisk"},
 	},
 	{
 		"repair: keep a list without its recent records",
-		[]edit{{"shard/kept_lists.go", "slices.Values(list.Recent)", "slices.Values(list.Recent[:0])"}},
+		[]edit{{"shard/reads/rescue.go", "slices.Values(list.Recent)", "slices.Values(list.Recent[:0])"}},
 		catcher{"test/stories/ledger", "TestTheLostDeleteOfARecordIsFiledThoughItsPutComesWithAWholeShard"},
 	},
 	{
@@ -421,7 +421,7 @@ var repairMutants = []mutant{
 	},
 	{
 		"repair: force a rescued write into whichever tenant has the name",
-		[]edit{{"shard/kind_write.go", "case stray:", "case stray && false:"}},
+		[]edit{{"shard/apply/kind_write.go", "case stray:", "case stray && false:"}},
 		catcher{"test/stories/requests", "TestAWriteOfAnUnknownTenantIsNotForcedIntoALaterOneOfItsName"},
 	},
 	{
@@ -466,7 +466,7 @@ var repairMutants = []mutant{
 	},
 	{
 		"repair: sort a rescued creation by its offset",
-		[]edit{{"shard/rescue.go", "if ledger.IsCreation(item) { // It must sort", "if false { // It must sort"}},
+		[]edit{{"shard/apply/rescue.go", "if ledger.IsCreation(item) { // It must sort", "if false { // It must sort"}},
 		catcher{"test/stories/ledger", "TestAForcedCreationLetsInTheWritesOfALaterDisk"},
 	},
 	{
@@ -506,7 +506,7 @@ var repairMutants = []mutant{
 	},
 	{
 		"repair: replay a log past a condition on a lost record",
-		[]edit{{"shard/commit.go", "c.stopReplay(c.shardState.Outbox.End)", ""}},
+		[]edit{{"shard/apply/commit.go", "c.stopReplay(c.ShardState.Outbox.End)", ""}},
 		catcher{"test/stories/damage", "TestWritesBehindAConditionOnALostValueReachTheLedger"},
 	},
 	{
@@ -521,17 +521,17 @@ var repairMutants = []mutant{
 	},
 	{
 		"repair: drop an outbox without preserving the Raft logs",
-		[]edit{{"shard/lost.go", `c.preserveLog()`, ""}},
+		[]edit{{"shard/apply/damage.go", `c.preserveLog()`, ""}},
 		catcher{"test/stories/damage", "TestEveryReplicaPreservesItsRaftLogIfTheOutboxIsDropped"},
 	},
 	{
 		"repair: preserve no Raft log on a replica that is sent a snapshot",
-		[]edit{{"shard/workspace.go", "c.Err == nil && c.state.PreservedLog != \"\"", "false"}},
+		[]edit{{"shard/apply/worker.go", "c.Err == nil && c.State.PreservedLog != \"\"", "false"}},
 		catcher{"test/stories/damage", "TestAReplicaThatMissedTheReseedPreservesItsRaftLog"},
 	},
 	{
 		"repair: make up a lost entry without the Raft log",
-		[]edit{{"shard/reseed.go", "if origin == r.shard.region {", "if false {"}},
+		[]edit{{"shard/reads/salvage.go", "if origin == r.shard.Region {", "if false {"}},
 		catcher{"test/stories/damage", "TestARejoinThatMeetsALostEntryFilesTheWholeWriteFromTheRaftLog"},
 	},
 	{
@@ -632,16 +632,16 @@ var repairMutants = []mutant{
 	{
 		"repair: let a lost quota replace one that its replica never saw",
 		[]edit{
-			{"shard/lost_decisions.go", " && (had(now) || had(now.Again))", ""},
-			{"shard/lost_decisions.go", "compareGenerations(lost, now); order != 0", "compareGenerations(lost, now); false"},
+			{"shard/rules/settings.go", " && (had(now) || had(now.Again))", ""},
+			{"shard/rules/settings.go", "compareGenerations(lost, now); order != 0", "compareGenerations(lost, now); false"},
 		},
 		catcher{"test/stories/ledger", "TestALostQuotaDoesNotReplaceALaterOneOfItsTerm"},
 	},
 	{
 		"repair: let a lost quota replace one of a later term",
 		[]edit{
-			{"shard/lost_decisions.go", "now.Term < lost.Term && (had(now) || now.Again != nil || wasCutOff(now, known, group))", "true"},
-			{"shard/lost_decisions.go", "compareGenerations(lost, now); order != 0", "compareGenerations(lost, now); false"},
+			{"shard/rules/settings.go", "now.Term < lost.Term && (had(now) || now.Again != nil || WasCutOff(now, known, group))", "true"},
+			{"shard/rules/settings.go", "compareGenerations(lost, now); order != 0", "compareGenerations(lost, now); false"},
 		},
 		catcher{"test/stories/ledger", "TestALostQuotaDoesNotReplaceALaterOne"},
 	},
@@ -652,7 +652,7 @@ var repairMutants = []mutant{
 	},
 	{
 		"repair: keep the lost quota of the first disk to return",
-		[]edit{{"shard/lost_decisions.go", "cmp.Compare(a.Incarnation, b.Incarnation)) > 0", "cmp.Compare(a.Incarnation, b.Incarnation)) > 1"}},
+		[]edit{{"shard/rules/settings.go", "cmp.Compare(a.Incarnation, b.Incarnation)) > 0", "cmp.Compare(a.Incarnation, b.Incarnation)) > 1"}},
 		catcher{"test/stories/ledger", "TestTheLaterOfTwoQuotasAwaitsALostCreationWhicheverDiskReturnsFirst"},
 	},
 	{
@@ -662,32 +662,32 @@ var repairMutants = []mutant{
 	},
 	{
 		"repair: restore a stranded quota over a later one",
-		[]edit{{"shard/decisions.go", "!replaced && c.mayRestore(", "(!replaced || true) && c.mayRestore("}},
+		[]edit{{"shard/apply/settings.go", "!replaced && c.mayRestore(", "(!replaced || true) && c.mayRestore("}},
 		catcher{"test/stories/ledger", "TestLostSettingsDoNotReplaceLaterOnesThoughAllTheirDisksReturnTogether"},
 	},
 	{
 		"repair: leave out a write whose piece an earlier one has undone",
-		[]edit{{"shard/pieces.go", "earlier.RemadeBy > piece.RemadeBy", "false"}},
+		[]edit{{"shard/rules/ledger_pieces.go", "earlier.RemadeBy > piece.RemadeBy", "false"}},
 		catcher{"test/stories/ledger", "TestForcingWritesInOrderEndsWithTheLastThoughItsPieceWasMadeBefore"},
 	},
 	{
 		"repair: look for no lost delete of a put in the ledger",
-		[]edit{{"shard/lost_deletes.go", "if len(lists) > 0 {", "if len(lists) < 0 {"}},
+		[]edit{{"shard/reads/rescue_deletes.go", "if len(lists) > 0 {", "if len(lists) < 0 {"}},
 		catcher{"test/stories/ledger", "TestTheLostDeleteOfARecordThatOnlyTheLedgerHasIsFiledOnce"},
 	},
 	{
 		"repair: replay a rescued creation below its epoch",
-		[]edit{{"shard/creations.go", "item.BaseEpoch+c.epochsOfTakeovers()", "0"}},
+		[]edit{{"shard/apply/ledger_creations.go", "item.BaseEpoch+c.epochsOfTakeovers()", "0"}},
 		catcher{"test/stories/ledger", "TestARescuedImportComesBackAboveItsEpoch"},
 	},
 	{
 		"repair: make a whole write again after its incomplete item",
-		[]edit{{"shard/pieces.go", "return put.Key == op.Key", "return false"}},
+		[]edit{{"shard/rules/ledger_pieces.go", "return put.Key == op.Key", "return false"}},
 		catcher{"test/stories/damage", "TestAWriteThatIsFoundByItsLabelAndMadeUpFromItsRecordIsMadeOnce"},
 	},
 	{
 		"repair: take a record that a returning replica never had for deleted",
-		[]edit{{"shard/lost_deletes.go", "!log.Has(put.Incarnation, put.Offset) || ", ""}},
+		[]edit{{"shard/cache/view.go", "!log.Has(put.Incarnation, put.Offset) || ", ""}},
 		catcher{"test/stories/ledger", "TestLostDeletesAreFiledOnceAndNoOthers"},
 	},
 	{
@@ -717,12 +717,12 @@ var repairMutants = []mutant{
 	},
 	{
 		"repair: file writes that the other region has sent back",
-		[]edit{{"shard/rescue.go", "had := r.reachedOutbox(rescue.Items)", "had := 0"}},
+		[]edit{{"shard/rescue.go", "had := r.ReachedOutbox(rescue.Items)", "had := 0"}},
 		catcher{"test/stories/damage", "TestALostEntryAndThoseAfterItComeFromTheOtherRegionIfTheyGotThere"},
 	},
 	{
 		"repair: file a rescued write once for each replica",
-		[]edit{{"shard/rescue.go", "slices.DeleteFunc(r.Items, func(item *shardpb.Item) bool { return rs.ledger.wasRescued(c, item) })", "r.Items"}, {"shard/rescue.go", "c.Get(c.Item(name)) != nil", "false"}},
+		[]edit{{"shard/apply/rescue.go", "slices.DeleteFunc(r.Items, func(item *shardpb.Item) bool { return rs.ledger.wasRescued(c, item) })", "r.Items"}, {"shard/apply/rescue.go", "c.Get(c.Item(name)) != nil", "false"}},
 		catcher{"test/stories/damage", "TestWritesAfterALostEntryGoToTheLedger"},
 	},
 	{

@@ -21,7 +21,7 @@ var safeMutants = []mutant{
 	},
 	{
 		"safe: answer a creation at once",
-		[]edit{{"shard/handover.go", "mayBeUnsafe := t.Seq == 0 &&", "mayBeUnsafe := false &&"}},
+		[]edit{{"shard/apply/handover.go", "mayBeUnsafe := t.Seq == 0 &&", "mayBeUnsafe := false &&"}},
 		catcher{takeoverStories, "TestACreationAndAQuotaOutlastATakeoverThatFollowsAtOnce"},
 	},
 	{
@@ -41,22 +41,22 @@ var safeMutants = []mutant{
 	},
 	{
 		"safe: undo the retry of a quota whose first attempt was never acknowledged",
-		[]edit{{"shard/quota_history.go", "if c.Allows(release.Rolling) {", "if false {"}},
+		[]edit{{"shard/apply/quota_decisions.go", "if c.Allows(release.Rolling) {", "if false {"}},
 		catcher{takeoverStories, "TestTheRetryOfAQuotaThatWasNeverSafeStands"},
 	},
 	{
 		"safe: take a quota's key with another value for a repeat",
-		[]edit{{"shard/quota_change.go", "first.Fingerprint != quotaFingerprint(e.QuotaRequest)", "false"}},
+		[]edit{{"shard/apply/quota_change.go", "first.Fingerprint != rules.QuotaFingerprint(e.QuotaRequest)", "false"}},
 		catcher{takeoverStories, "TestAQuotasKeyIsNotUsedAgainForAnotherValue"},
 	},
 	{
 		"deletion: spare a losing attempt at the tenant's creation",
-		[]edit{{"shard/deletions.go", "d.FirstEpoch = max(d.FirstEpoch, originalEpoch(creation))", ""}},
+		[]edit{{"shard/apply/deletions.go", "d.FirstEpoch = max(d.FirstEpoch, rules.OriginalEpoch(creation))", ""}},
 		catcher{"test/stories/deletions", "TestALosingAttemptShieldsNoWriteThatADiskBringsBack"},
 	},
 	{
 		"digest: count an item twice that an earlier release listed twice",
-		[]edit{{"shard/digest.go", "slices.CompactFunc(namesakes.Items, bytes.Equal)", "namesakes.Items[:]"}},
+		[]edit{{"shard/rules/source.go", "slices.CompactFunc(namesakes.Items, bytes.Equal)", "namesakes.Items[:]"}},
 		catcher{"internal/core/shard", "TestAnItemThatAnEarlierReleaseListedTwiceLeavesTheDigestsEqual"},
 	},
 }

@@ -4,7 +4,7 @@ package mutants
 var selfCheckMutants = []mutant{
 	{
 		"on real processes: change a shard's state unannounced",
-		[]edit{{"shard/entry.go", "log.End++", "log.End++; c.state.ClockMs++"}},
+		[]edit{{"shard/apply/entry.go", "log.End++", "log.End++; c.State.ClockMs++"}},
 		catcher{"test/faults", "TestNoFaults"},
 	},
 	{

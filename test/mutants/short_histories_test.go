@@ -8,12 +8,12 @@ var shortHistoryMutants = []mutant{
 	},
 	{
 		"histories: take a namesake's epochs",
-		[]edit{{"shard/short_histories.go", "return proto.Equal(", "return e.Epoch == own[0].Epoch || proto.Equal("}},
+		[]edit{{"shard/apply/earlier_releases.go", "return proto.Equal(", "return e.Epoch == own[0].Epoch || proto.Equal("}},
 		catcher{"internal/core/shard", "TestAShortHistoryTakesNoEpochsOfANamesake"},
 	},
 	{
 		"histories: keep the earlier note of a stranded quota",
-		[]edit{{"shard/short_histories.go", "own != nil &&", "false &&"}},
+		[]edit{{"shard/apply/earlier_releases.go", "own != nil &&", "false &&"}},
 		catcher{"internal/core/shard", "TestTheNoteOfAStrandedQuotasKeyThatAnEarlierReleaseLeftIsMended"},
 	},
 }

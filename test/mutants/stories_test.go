@@ -24,7 +24,7 @@ var storyMutants = []mutant{
 	},
 	{
 		"story: take a batch from before the peer shard's restart",
-		[]edit{{"shard/inbox.go", "case b.InboxKey != a.InboxKey:", "case false:"}},
+		[]edit{{"shard/apply/inbox.go", "case b.InboxKey != a.InboxKey:", "case false:"}},
 		stories,
 	},
 	{

@@ -139,7 +139,7 @@ var mutants = []mutant{
 	},
 	{
 		"show a batch before the loop has committed it",
-		[]edit{{"shard/workspace.go", "s.state, s.keys = from.CloneVT(), keyspace.BankOf(s.prefix, from)", "s.state, s.keys = from, keyspace.BankOf(s.prefix, from)"}},
+		[]edit{{"shard/applied.go", "s.state, s.keys = from.CloneVT(), keyspace.BankOf(s.Prefix, from)", "s.state, s.keys = from, keyspace.BankOf(s.Prefix, from)"}},
 		catcher{"internal/core/shard", "TestNothingOfABatchShowsUntilTheLoopCommitsIt"},
 	},
 	{
@@ -175,42 +175,42 @@ var mutants = []mutant{
 	},
 	{
 		"judge a replay by its documents alone",
-		[]edit{{"shard/conflict.go", "case current.Place() == found.Place() && j.foundDocument(", "case j.foundDocument("}},
+		[]edit{{"shard/rules/ledger_verdict.go", "case current.Place() == found.Place() && j.foundDocument(", "case j.foundDocument("}},
 		catcher{"test/stories/ledger", "TestAnyLaterWriteIsAConflict"},
 	},
 	{
 		"salvage the writes of two takeovers as one branch",
-		[]edit{{"shard/reseed.go", "cmp.Or(s.StrandedBy, branch)", "cmp.Or(a.Term, s.StrandedBy, branch)"}},
+		[]edit{{"shard/apply/reseed.go", "cmp.Or(s.StrandedBy, branch)", "cmp.Or(a.Term, s.StrandedBy, branch)"}},
 		catcher{"internal/core/shard", "TestASalvageKeepsTwoBranchesApart"},
 	},
 	{
 		"split a branch where a takeover interrupts its salvage",
-		[]edit{{"shard/reseed.go", "branch = previous.Term", "branch = a.Term"}},
+		[]edit{{"shard/apply/reseed.go", "branch = previous.Term", "branch = a.Term"}},
 		catcher{"internal/core/shard", "TestATakeoverAmidASalvageLeavesABranchWhole"},
 	},
 	{
 		"replay over a client's retry of what an earlier takeover stranded",
-		[]edit{{"shard/order.go", "return byOperator || ", "return len(remade) > 0 || byOperator || "}},
+		[]edit{{"shard/rules/ledger_order.go", "return byOperator || ", "return len(remade) > 0 || byOperator || "}},
 		catcher{"test/stories/takeovers", "TestALaterBranchDoesNotReplayOverAWriteThatFollowedIt"},
 	},
 	{
 		"replay over a write that the same branch made again later",
-		[]edit{{"shard/order.go", "; !earlier {", "; false && !earlier {"}},
+		[]edit{{"shard/rules/ledger_order.go", "; !earlier {", "; false && !earlier {"}},
 		catcher{"test/stories/takeovers", "TestALaterBranchDoesNotReplayOverAWriteThatFollowedIt"},
 	},
 	{
 		"order a stranded replay by its own epoch",
-		[]edit{{"shard/kind_write.go", "v.conflict == noConflict && original != item", "false"}},
+		[]edit{{"shard/rules/ledger_verdict.go", "v.Conflict == NoConflict && original != item", "false"}},
 		catcher{"internal/core/shard", "TestRandomStoriesOfTakeoversAgreeWithTheModelOfTheLedger"},
 	},
 	{
 		"judge only a record's last write, and not what that replaced",
-		[]edit{{"shard/conflict.go", " || j.replacedBy(remade) > j.fork", ""}},
+		[]edit{{"shard/rules/ledger_verdict.go", " || j.replacedBy(remade) > j.fork", ""}},
 		catcher{"internal/core/shard", "TestRandomStoriesOfTakeoversAgreeWithTheModelOfTheLedger"},
 	},
 	{
 		"take an older use of a key for a retry",
-		[]edit{{"shard/namesakes.go", "return s.isOlderUse(r, item, now) || ", "return "}},
+		[]edit{{"shard/rules/ledger_same_key.go", "return s.IsOlderUse(r, item, now) || ", "return "}},
 		catcher{"test/stories/retries", "TestAnOlderUseOfAKeySupersedesNoStrandedWrite"},
 	},
 	{
@@ -220,7 +220,7 @@ var mutants = []mutant{
 	},
 	{
 		"let a stranded replay outlive the discard of its item",
-		[]edit{{"shard/ledger.go", "item.ReplayOf = e.Resolutions[i].Item", ""}},
+		[]edit{{"shard/apply/ledger.go", "item.ReplayOf = e.Resolutions[i].Item", ""}},
 		catcher{"test/stories/takeovers", "TestADiscardClosesEveryItemOfItsWrite"},
 	},
 	{
@@ -230,22 +230,22 @@ var mutants = []mutant{
 	},
 	{
 		"forget a shard's oldest losses",
-		[]edit{{"shard/losses.go", "return merged", "return lastOf(merged, 16)"}},
+		[]edit{{"shard/apply/losses.go", "return merged", "return merged[max(0, len(merged)-16):]"}},
 		catcher{"test/stories/olddisks", "TestALossStaysListedHoweverManyPowerLossesFollow"},
 	},
 	{
 		"let idempotency records expire before older items are matched",
-		[]edit{{"shard/retention.go", " || state.MatchFrom != nil", ""}},
+		[]edit{{"shard/apply/retention.go", " || state.MatchFrom != nil", ""}},
 		catcher{"internal/core/shard", "TestEarlierTermsAreMatchedWithTheirRetriesInBoundedSteps"},
 	},
 	{
 		"keep a name that a scan has only lent",
-		[]edit{{"shard/ledger.go", "strings.Clone(*by)", `strings.TrimPrefix(*by, "")`}},
+		[]edit{{"shard/apply/ledger.go", "strings.Clone(*by)", `strings.TrimPrefix(*by, "")`}},
 		catcher{"test/stories/ledger", "TestAStrandedDiscardThatIsFoundInTheLedgerKeepsItsActor"},
 	},
 	{
 		"give one span to the writes before and after old disks",
-		[]edit{{"shard/commit.go", "Span: p.Incarnation + ", "Span: "}},
+		[]edit{{"shard/apply/commit.go", "Span: p.Incarnation + ", "Span: "}},
 		catcher{"test/stories/olddisks", "TestAClientCanTellTheWritesBeforeOldDisksFromThoseAfter"},
 	},
 	{
@@ -255,17 +255,17 @@ var mutants = []mutant{
 	},
 	{
 		"leave a stranded creation out of the ledger",
-		[]edit{{"shard/ledger.go", "if k.item() == nil {", "if !c.HasSeq(e) {"}},
+		[]edit{{"shard/apply/ledger.go", "if k.item() == nil {", "if !c.HasSeq(e) {"}},
 		simulator,
 	},
 	{
 		"replay over a later write, though the ledger lists the conflict",
-		[]edit{{"shard/resolve.go", " || r.Force {", " || v.conflict == conflictWritten || r.Force {"}},
+		[]edit{{"shard/rules/ledger_replay.go", " || r.Force {", " || v.Conflict == ConflictWritten || r.Force {"}},
 		simulator,
 	},
 	{
 		"forget the deletes that follow a takeover",
-		[]edit{{"shard/kind_write.go", "l.keepTombstones(c, e)", ""}},
+		[]edit{{"shard/apply/kind_write.go", "l.keepTombstones(c, e)", ""}},
 		simulator,
 	},
 	{
@@ -290,7 +290,7 @@ var mutants = []mutant{
 	},
 	{
 		"list only one of a re-seed's two losses",
-		[]edit{{"shard/staging.go", "	rc.losses.noteSurvivorsLoss(c, survivor.ShardState.Outbox)\n", ""}},
+		[]edit{{"shard/apply/reseed_staging.go", "	rc.losses.noteSurvivorsLoss(c, survivor.ShardState.Outbox)\n", ""}},
 		catcher{"test/stories/olddisks", "TestAReseedListsTheLossesOfBothLogs"},
 	},
 	{
@@ -310,12 +310,12 @@ var mutants = []mutant{
 	},
 	{
 		"trim ahead of the other region",
-		[]edit{{"shard/retention.go", "min(through, ap.undos.unneeded(c))", "max(through, oldest.OutboxEnd)"}},
+		[]edit{{"shard/apply/retention.go", "min(through, ap.undos.unneeded(c))", "max(through, oldest.OutboxEnd)"}},
 		catcher{"test/stories/requests", "TestLogsAreTrimmedOnlyBehindTheOtherRegion"},
 	},
 	{
 		"trim an entry that an undo refers to",
-		[]edit{{"shard/retention.go", "min(through, ap.undos.unneeded(c))", "min(max(through, oldest.OutboxEnd), a.UndoFloor)"}},
+		[]edit{{"shard/apply/retention.go", "min(through, ap.undos.unneeded(c))", "min(max(through, oldest.OutboxEnd), a.UndoFloor)"}},
 		catcher{"internal/core/shard", "TestAnUndoOutlivesTheDeliveryOfWhatItRefersTo"},
 	},
 	{
@@ -385,45 +385,45 @@ var mutants = []mutant{
 	},
 	{
 		"let an undo depend on when it is stored",
-		[]edit{{"shard/before.go", "u := ul.waiting.pop()", "u := ul.waiting.pop(); u.floor = c.shardState.UndoFloor"}},
+		[]edit{{"shard/apply/undo_log.go", "u := ul.waiting.pop()", "u := ul.waiting.pop(); u.floor = c.ShardState.UndoFloor"}},
 		catcher{"internal/core/shard", "TestReplicasUndoAlikeWheneverTheyMadeCheckpoints"},
 	},
 	{
 		"forget how large a tenant's records are",
-		[]edit{{"shard/kind_write.go", "t.Largest = max(t.Largest, ", "t.Largest = min(t.Largest, "}},
+		[]edit{{"shard/apply/kind_write.go", "t.Largest = max(t.Largest, ", "t.Largest = min(t.Largest, "}},
 		catcher{"internal/core/shard", "TestTheLimitOnWhatIsOverwrittenHoldsForRecordsOnDiskInEitherRegion"},
 	},
 	{
 		"leave a tenant's size as it is when a write is undone",
-		[]edit{{"shard/kind_write.go", "t.Size.Subtract(keyspace.Size{Records: e.RecordsAdded, Bytes: e.BytesAdded})", "t.Size.Subtract(keyspace.Size{})"}},
+		[]edit{{"shard/apply/kind_write.go", "t.Size.Subtract(keyspace.Size{Records: e.RecordsAdded, Bytes: e.BytesAdded})", "t.Size.Subtract(keyspace.Size{})"}},
 		catcher{"test/stories/budgets", "TestATakeoverUndoesSizesAndQuotasWithTheirEntries"},
 	},
 	{
 		"merge a stranded write",
 		[]edit{
-			{"shard/rejoin.go", "rc.effects.retract(c, e)", ""},
-			{"shard/inbox.go", "if b.StrandedBy != 0 {\n\t\t\tw.ledger.fileReceived(c, ", "if false {\n\t\t\tw.ledger.fileReceived(c, "},
+			{"shard/apply/rejoin.go", "rc.effects.retract(c, e)", ""},
+			{"shard/apply/inbox.go", "if b.StrandedBy != 0 {\n\t\t\tw.ledger.fileReceived(c, ", "if false {\n\t\t\tw.ledger.fileReceived(c, "},
 		},
 		catcher{"test/stories/takeovers", "TestStrandedWritesAreFiledUndoneAndResolved"},
 	},
 	{
 		"forget to undo a delete",
-		[]edit{{"shard/kind_write.go", "; !refers {", "; !refers && len(op.Value) > 0 {"}},
+		[]edit{{"shard/apply/kind_write.go", "; !refers {", "; !refers && len(op.Value) > 0 {"}},
 		simulator,
 	},
 	{
 		"end an undo after its first step",
-		[]edit{{"shard/rejoin.go", "stranding == nil {", "true {"}},
+		[]edit{{"shard/apply/rejoin.go", "stranding == nil {", "true {"}},
 		simulator,
 	},
 	{
 		"let a forced replay take another write's key",
-		[]edit{{"shard/idempotency.go", "if w.KeyTaken {", "if false {"}},
+		[]edit{{"shard/apply/idempotency.go", "if w.KeyTaken {", "if false {"}},
 		catcher{"test/stories/takeovers", "TestAForcedReplayLeavesTheKeyToTheWriteThatTookIt"},
 	},
 	{
 		"keep the key of an undone write",
-		[]edit{{"shard/kind_write.go", "c.dropIdempotencyRecord(e.Tenant, idempotencyRecordKey(e))", ""}},
+		[]edit{{"shard/apply/kind_write.go", "c.DropIdempotencyRecord(e.Tenant, idempotencyRecordKey(e))", ""}},
 		simulator,
 	},
 	{
@@ -433,15 +433,15 @@ var mutants = []mutant{
 	},
 	{
 		"wipe a shard before its snapshot is whole",
-		[]edit{{"shard/staging.go", "if s.Piece == 0 {", `if s.Piece == 0 {
-			c.deleteRange(c.Span())
+		[]edit{{"shard/apply/reseed_staging.go", "if s.Piece == 0 {", `if s.Piece == 0 {
+			c.DeleteRange(c.Span())
 			rc.banks.openBank(c)
 			a.Hollow, a.Outbox, a.Inbox, a.UndoFloor = true, &ownership.Log{}, &ownership.Log{}, 0`}},
 		catcher{"test/simulation", "TestSeedsThatOnceFailed"},
 	},
 	{
 		"switch to a snapshot that lacks the salvage",
-		[]edit{{"shard/staging.go", "case a.SalvagedBy(s.State.ShardState):", "case true:"}},
+		[]edit{{"shard/apply/reseed_staging.go", "case a.SalvagedBy(s.State.ShardState):", "case true:"}},
 		catcher{"internal/core/shard", "TestASnapshotThatLacksTheSalvageReplacesNothing"},
 	},
 
@@ -526,12 +526,12 @@ var mutants = []mutant{
 	},
 	{
 		"take a second restart for proof of the disks of the first",
-		[]edit{{"shard/takeover.go", " && (a.Proved || !a.Waiting)", ""}},
+		[]edit{{"shard/apply/takeover.go", " && (a.Proved || !a.Waiting)", ""}},
 		catcher{"test/stories/requests", "TestAProvedRestartDoesNotEndTheWaitOfAnUnprovedOne"},
 	},
 	{
 		"serve from proved disks without listening for a takeover",
-		[]edit{{"shard/takeover.go", "a.Waiting = true", "a.Waiting = !a.Proved"}},
+		[]edit{{"shard/apply/takeover.go", "a.Waiting = true", "a.Waiting = !a.Proved"}},
 		catcher{"test/stories/requests", "TestARegionThatRestartsOnProvedDisksListensBeforeItServes"},
 	},
 	{
@@ -559,7 +559,7 @@ var mutants = []mutant{
 	},
 	{
 		"take a batch from before the peer shard's restart",
-		[]edit{{"shard/inbox.go", "case b.InboxKey != a.InboxKey:", "case false:"}},
+		[]edit{{"shard/apply/inbox.go", "case b.InboxKey != a.InboxKey:", "case false:"}},
 		catcher{"test/stories/olddisks", "TestAShardTakesNoEntriesFromARunOfItsPeerThatItHasConfirmedTheEndOf"},
 	},
 	{
@@ -574,7 +574,7 @@ var mutants = []mutant{
 	},
 	{
 		"count epochs from old records",
-		[]edit{{"shard/takeover.go", "forgotten += epochsOfOldRecords", "forgotten += 0"}},
+		[]edit{{"shard/apply/takeover.go", "forgotten += epochsOfOldRecords", "forgotten += 0"}},
 		catcher{"test/stories/olddisks", "TestNoEpochFallsWhenAReseedOfOldDisksIsGivenUp"},
 	},
 	{
@@ -584,7 +584,7 @@ var mutants = []mutant{
 	},
 	{
 		"let falsely vouched disks win",
-		[]edit{{"shard/takeover.go", "a.PresumedCurrent = true", "a.PresumedCurrent = false"}},
+		[]edit{{"shard/apply/takeover.go", "a.PresumedCurrent = true", "a.PresumedCurrent = false"}},
 		catcher{"test/stories/olddisks", "TestFalselyVouchedDisksGiveWayToAWriteThatBothRegionsHad"},
 	},
 	{
@@ -604,7 +604,7 @@ var mutants = []mutant{
 	},
 	{
 		"count a missed term for less than a takeover from old records",
-		[]edit{{"shard/margins.go", "epochsPerTerm = epochsOfOldRecords + 1_000", "epochsPerTerm = 1_000"}},
+		[]edit{{"shard/apply/takeover_margins.go", "EpochsPerTerm = epochsOfOldRecords + 1_000", "EpochsPerTerm = 1_000"}},
 		catcher{"test/stories/olddisks", "TestARivalThatWasOnlyCutOffPassesATakeoverOnVouchedDisks"},
 	},
 	{
@@ -624,37 +624,37 @@ var mutants = []mutant{
 	},
 	{
 		"count only the terms that the records lack",
-		[]edit{{"shard/takeover.go", "max(forgotten, c.marginToLevel(term))", "max(forgotten, 0)"}},
+		[]edit{{"shard/apply/takeover.go", "max(forgotten, c.marginToLevel(term))", "max(forgotten, 0)"}},
 		catcher{"test/stories/takeovers", "TestALaterRivalPassesATakeoverFromRecordsThatLackEarlierTakeovers"},
 	},
 	{
 		"let an import swallow an epoch bump",
-		[]edit{{"shard/ledger.go", "max(rival.Epoch, t.Epoch+imported-1)", "max(rival.Epoch, t.Epoch)"}},
+		[]edit{{"shard/apply/ledger.go", "max(rival.Epoch, t.Epoch+imported-1)", "max(rival.Epoch, t.Epoch)"}},
 		catcher{"internal/core/shard", "TestAnEpochBumpCountsThoughAnImportIsPassedAfterIt"},
 	},
 	{
 		"let a takeover's pass of an import swallow an epoch bump",
-		[]edit{{"shard/claims.go", "rule.Margin+imported", "rule.Margin"}},
+		[]edit{{"shard/apply/handover_claims.go", "rule.Margin+imported", "rule.Margin"}},
 		catcher{"internal/core/shard", "TestATakeoverPassesAnImportAndAnEpochBumpTogether"},
 	},
 	{
 		"let a repeated takeover stand in for an epoch bump",
-		[]edit{{"shard/takeover.go", "&& t.MayBeRepeated", "&& false"}},
+		[]edit{{"shard/apply/takeover.go", "&& t.MayBeRepeated", "&& false"}},
 		catcher{"test/stories/takeovers", "TestAShardThatLostItsTakeoverPassesItWhenTheOtherRegionReturns"},
 	},
 	{
 		"re-seed a survivor with no epoch bump",
-		[]edit{{"shard/takeover.go", "a.NeedsEpochBump = m.MayHaveTakenOver", "a.NeedsEpochBump = false"}},
+		[]edit{{"shard/apply/takeover.go", "a.NeedsEpochBump = m.MayHaveTakenOver", "a.NeedsEpochBump = false"}},
 		catcher{"test/stories/takeovers", "TestAShardThatLostItsTakeoverPassesItWhenTheOtherRegionReturns"},
 	},
 	{
 		"let no takeover stand in for an epoch bump",
-		[]edit{{"shard/takeover.go", "&& t.MayBeRepeated", ""}},
+		[]edit{{"shard/apply/takeover.go", "&& t.MayBeRepeated", ""}},
 		catcher{"test/stories/olddisks", "TestATakeoverEndsAShardsWaitForAnEpochBump"},
 	},
 	{
 		"let a takeover stand in for an epoch bump with no margin",
-		[]edit{{"shard/takeover.go", "mayLackMoves || a.NeedsEpochBump", "mayLackMoves"}},
+		[]edit{{"shard/apply/takeover.go", "mayLackMoves || a.NeedsEpochBump", "mayLackMoves"}},
 		catcher{"test/stories/takeovers", "TestAShardThatLostItsTakeoverAndGetsNoEpochBumpGoesOnInANewTerm"},
 	},
 	{
@@ -664,7 +664,7 @@ var mutants = []mutant{
 	},
 	{
 		"count an epoch bump again that only the shards remember",
-		[]edit{{"region/lease/epoch_bump.go", "share.failoverTerm != nil && epochBumps >", "false && epochBumps >"}, {"shard/takeover.go", "EpochBumpsAtLoss, c.shardState.Outbox.EpochBumps)", "EpochBumpsAtLoss, 0)"}},
+		[]edit{{"region/lease/epoch_bump.go", "share.failoverTerm != nil && epochBumps >", "false && epochBumps >"}, {"shard/apply/takeover.go", "EpochBumpsAtLoss, c.ShardState.Outbox.EpochBumps)", "EpochBumpsAtLoss, 0)"}},
 		catcher{"test/stories/olddisks", "TestAWrongDateDoesNoHarmWhileTheShardsRemember"},
 	},
 	{
@@ -679,7 +679,7 @@ var mutants = []mutant{
 	},
 	{
 		"take any disks for proved",
-		[]edit{{"shard/takeover.go", "a.Proved = !r.Lossy && ", "a.Proved = "}},
+		[]edit{{"shard/apply/takeover.go", "a.Proved = !r.Lossy && ", "a.Proved = "}},
 		catcher{shardTests, "TestALossyRestartIsNotProvedNorIsTheNextWhileItWaits"},
 	},
 	{
@@ -724,12 +724,12 @@ var mutants = []mutant{
 	},
 	{
 		"carry an order out again once it is forgotten",
-		[]edit{{"shard/handover.go", "m.Term != 0 && forgotOrdersSince(", "false && forgotOrdersSince("}},
+		[]edit{{"shard/apply/handover.go", "m.Term != 0 && forgotOrdersSince(", "false && forgotOrdersSince("}},
 		catcher{"test/stories/moves", "TestAFinishedMoveDoesNotRunAgainOnceItsShardHasForgottenIt"},
 	},
 	{
 		"carry an order out again after a re-seed",
-		[]edit{{"shard/handover.go", "m.Term != 0 && m.Term != c.shardState.Term", "false"}},
+		[]edit{{"shard/apply/handover.go", "m.Term != 0 && m.Term != c.ShardState.Term", "false"}},
 		catcher{"test/stories/moves", "TestAMoveThatWasLostIsNotCarriedOutAfterTheReseed"},
 	},
 	{
@@ -739,12 +739,12 @@ var mutants = []mutant{
 	},
 	{
 		"forget the orders in a re-seed",
-		[]edit{{"shard/staging.go", "bareOrders(survivor.PeerOrders), ", "nil, "}},
+		[]edit{{"shard/apply/reseed_staging.go", "bareOrders(survivor.PeerOrders), ", "nil, "}},
 		catcher{"test/stories/moves", "TestAFinishedMoveDoesNotRunAgainOnOldDisks"},
 	},
 	{
 		"count a move that is stranded",
-		[]edit{{"shard/orders.go", " || stranded && !order.OnlyHomes", ""}},
+		[]edit{{"shard/apply/handover_orders.go", " || stranded && !order.OnlyHomes", ""}},
 		catcher{"test/stories/moves", "TestAMoveThatATakeoverCaughtInTransitSaysWhatBecameOfIt"},
 	},
 	{
@@ -754,7 +754,7 @@ var mutants = []mutant{
 	},
 	{
 		"report a failure that the other region lacks",
-		[]edit{{"shard/orders.go", "r.Tenants = order.EarlierTenants", "r.Tenants, r.Offset = order.EarlierTenants, 0"}},
+		[]edit{{"shard/apply/handover_orders.go", "r.Tenants = order.EarlierTenants", "r.Tenants, r.Offset = order.EarlierTenants, 0"}},
 		catcher{"test/stories/moves", "TestAMoveThatFailedDoesNotRunAgainThoughItsCancellationWasLost"},
 	},
 	{
@@ -794,7 +794,7 @@ var mutants = []mutant{
 	},
 	{
 		"create a tenant as if no takeover had left out terms",
-		[]edit{{"shard/margins.go", "termsBetween(last, ownership.Term(t.Term))\n\t\tforgotten += t.ForgottenEpochs", "termsBetween(last, last)"}},
+		[]edit{{"shard/apply/takeover_margins.go", "termsBetween(last, ownership.Term(t.Term))\n\t\tforgotten += t.ForgottenEpochs", "termsBetween(last, last)"}},
 		catcher{"test/stories/takeovers", "TestTheLaterRivalCreatesATenantAboveTheEarliersOfThatName"},
 	},
 	{
@@ -849,17 +849,17 @@ var mutants = []mutant{
 	},
 	{
 		"let a shard that went back alone write under its old epochs",
-		[]edit{{"shard/takeover.go", " || !c.shardState.Hollow", ""}},
+		[]edit{{"shard/apply/takeover.go", " || !c.ShardState.Hollow", ""}},
 		catcher{"test/stories/olddisks", "TestNoTwoWritesHaveOneEpochAndSeqThoughOnlyTheirShardWentBack"},
 	},
 	{
 		"take a shard that is empty in both regions for new",
-		[]edit{{"shard/takeover.go", "m.HasServed && StartsAfresh", "false && StartsAfresh"}},
+		[]edit{{"shard/apply/takeover.go", "m.HasServed && StartsAfresh", "false && StartsAfresh"}},
 		catcher{"test/stories/olddisks", "TestAShardThatLosesItsDisksInBothRegionsListsALoss"},
 	},
 	{
 		"let an empty shard start before it has heard its directory",
-		[]edit{{"shard/mirror/hello.go", " && shard.StartsAfresh", " && false && shard.StartsAfresh"}},
+		[]edit{{"shard/mirror/hello.go", " && apply.StartsAfresh", " && false && apply.StartsAfresh"}},
 		catcher{"test/stories/olddisks", "TestAClusterIsFoundedOnlyWithEveryFounder"},
 	},
 	{
@@ -889,42 +889,42 @@ var mutants = []mutant{
 	},
 	{
 		"afresh: take over from old records without a new bump",
-		[]edit{unaskedRecovery, {"shard/takeover.go", "ownership.TakeOver && !a.Hollow &&", "ownership.TakeOver && false &&"}},
+		[]edit{unaskedRecovery, {"shard/apply/takeover.go", "ownership.TakeOver && !a.Hollow &&", "ownership.TakeOver && false &&"}},
 		catcher{"test/stories/olddisks", "TestAShardOnOldDisksThatLosesItsPeerPassesTheEpochsOfTheTimeBetween"},
 	},
 	{
 		"afresh: let two shards on old disks confirm each other without a new bump",
-		[]edit{unaskedRecovery, {"shard/takeover.go", "(peerShard.NeedsEpochBump || peerShard.Hollow)", "peerShard.Hollow"}},
+		[]edit{unaskedRecovery, {"shard/apply/takeover.go", "(peerShard.NeedsEpochBump || peerShard.Hollow)", "peerShard.Hollow"}},
 		catcher{"test/stories/olddisks", "TestAShardOnOldDisksThatLosesItsPeerPassesTheEpochsOfTheTimeBetween"},
 	},
 	{
 		"afresh: add no margin to a takeover that stands in for the bump",
-		[]edit{{"shard/takeover.go", "t.OldRecords || awaitsBumpForBoth(a)", "t.OldRecords"}},
+		[]edit{{"shard/apply/takeover.go", "t.OldRecords || awaitsBumpForBoth(a)", "t.OldRecords"}},
 		catcher{"test/stories/olddisks", "TestATakeoverInPlaceOfAnEpochBumpPassesTheMovesThatBothShardsForgot"},
 	},
 	{
 		"afresh: take old records in a re-seed, but neither their need for a bump nor a margin",
-		[]edit{{"shard/takeover.go", "return awaitsBumpForBoth(peerShard)", "return false"}, {"shard/takeover.go", "if survivorMayBeOld(", "if false && survivorMayBeOld("}},
-		catcher{"internal/core/shard", "TestAVerdictPassesOnTheDoubtsOfASurvivorOnOldDisks"},
+		[]edit{{"shard/apply/takeover.go", "return awaitsBumpForBoth(peerShard)", "return false"}, {"shard/apply/takeover.go", "if survivorMayBeOld(", "if false && survivorMayBeOld("}},
+		catcher{"internal/core/shard/apply", "TestAVerdictPassesOnTheDoubtsOfASurvivorOnOldDisks"},
 	},
 	{
 		"afresh: add no margin after following a survivor on old disks",
-		[]edit{{"shard/takeover.go", "ownership.Reseed) && peerShard.NeedsEpochBump", "ownership.Reseed) && false"}},
-		catcher{"internal/core/shard", "TestAVerdictPassesOnTheDoubtsOfASurvivorOnOldDisks"},
+		[]edit{{"shard/apply/takeover.go", "ownership.Reseed) && peerShard.NeedsEpochBump", "ownership.Reseed) && false"}},
+		catcher{"internal/core/shard/apply", "TestAVerdictPassesOnTheDoubtsOfASurvivorOnOldDisks"},
 	},
 	{
 		"afresh: add no margin in a survivor on old disks",
-		[]edit{{"shard/takeover.go", "return a.NeedsEpochBump && a.ForkOpen()", "return false"}},
-		catcher{"internal/core/shard", "TestAVerdictPassesOnTheDoubtsOfASurvivorOnOldDisks"},
+		[]edit{{"shard/apply/takeover.go", "return a.NeedsEpochBump && a.ForkOpen()", "return false"}},
+		catcher{"internal/core/shard/apply", "TestAVerdictPassesOnTheDoubtsOfASurvivorOnOldDisks"},
 	},
 	{
 		"believe an offset that a loss may have given out twice",
-		[]edit{{"shard/readlog.go", "w.AfterOffset < after {", "w.AfterOffset < after && false {"}},
+		[]edit{{"shard/reads/log.go", "w.AfterOffset < after {", "w.AfterOffset < after && false {"}},
 		catcher{"test/stories/olddisks", "TestALogsReaderMissesNoWriteInSilenceAfterDisksAreLost"},
 	},
 	{
 		"forget an order that was cancelled",
-		[]edit{{"shard/handover.go", "		return w.cancel(c, m, earlier.GetTenants())\n", "		return c.outcomeOf(&shardpb.OrderRecord{Term: c.shardState.Term, Cancelled: true})\n"}},
+		[]edit{{"shard/apply/handover.go", "		return w.cancel(c, m, earlier.GetTenants())\n", "\t\treturn c.outcomeOf(&shardpb.OrderRecord{Term: c.ShardState.Term, Cancelled: true})\n"}},
 		catcher{"test/stories/moves", "TestAMoveThatFailedDoesNotRunAgainOnOldDisks"},
 	},
 	{
@@ -954,7 +954,7 @@ var mutants = []mutant{
 	},
 	{
 		"leave a tenant that was on its way unraised",
-		[]edit{{"shard/inbox.go", "w.handovers.raiseArrivals(c, e)", ""}},
+		[]edit{{"shard/apply/inbox.go", "w.handovers.raiseArrivals(c, e)", ""}},
 		catcher{"test/stories/olddisks", "TestATenantThatArrivesAfterTheRaiseIsRaisedToo"},
 	},
 	{
@@ -974,12 +974,12 @@ var mutants = []mutant{
 	},
 	{
 		"put back: set trimmed writes aside on the leader's disk alone",
-		[]edit{{"shard/staging.go", "rc.setAsideTrimmed(c, s)", ""}},
+		[]edit{{"shard/apply/reseed_staging.go", "rc.setAsideTrimmed(c, s)", ""}},
 		catcher{"test/stories/olddisks", "TestTheTrimmedWritesOfAReseedOutlastItsLeadersDisk"},
 	},
 	{
 		"put back: salvage the end of a trimmed branch",
-		[]edit{{"shard/reseed.go", "inboxCommon; a.TrimmedPast(survivor) {", "max(inboxCommon, a.Inbox.Trimmed); true {\nc.state.Common = max(common, a.Outbox.Trimmed)\n} else {"}},
+		[]edit{{"shard/apply/reseed.go", "inboxCommon; a.TrimmedPast(survivor) {", "max(inboxCommon, a.Inbox.Trimmed); true {\nc.State.Common = max(common, a.Outbox.Trimmed)\n} else {"}},
 		catcher{"test/stories/olddisks", "TestAReseedShowsNoWriteOfATrimmedTenantToAnotherOfItsName"},
 	},
 	{
@@ -1004,29 +1004,29 @@ var mutants = []mutant{
 	},
 	{
 		"call a write stranded without a lease",
-		[]edit{{"frontdoor/router/read.go", "answer == shard.Provisional && r.fence.Unconfirmed()", "false"}},
+		[]edit{{"frontdoor/router/read.go", "answer == reads.Provisional && r.fence.Unconfirmed()", "false"}},
 		catcher{"test/stories/takeovers", "TestASurvivorWithoutALeaseStrandsNothing"},
 	},
 	{
 		"ignore the epoch that a write asks for",
-		[]edit{{"shard/commit.go", "if r.Epoch != 0 && r.Epoch != t.Epoch {", "if false {"}},
+		[]edit{{"shard/apply/commit.go", "if r.Epoch != 0 && r.Epoch != t.Epoch {", "if false {"}},
 		catcher{"test/stories/takeovers", "TestStrandedWritesAreFiledUndoneAndResolved"},
 	},
 	{
 		"judge the owner only before proposing",
-		[]edit{{"shard/commit.go", "if c.authority(r.Tenant).Owner != c.here {", "if false {"}},
+		[]edit{{"shard/apply/commit.go", "if c.authority(r.Tenant).Owner != c.Here {", "if false {"}},
 		catcher{"test/stories/requests", "TestWritesInFlightBehindAMoveGoToTheNewOwner"},
 	},
 
 	// The assertions that stay on in production. Each of these ends in its assertion's panic, as does "apply a batch twice".
 	{
 		"skip a number in a tenant's order",
-		[]edit{{"shard/commit.go", "e.Epoch, e.Seq = t.Epoch, t.Seq+1", "e.Epoch, e.Seq = t.Epoch, t.Seq+2"}},
+		[]edit{{"shard/apply/commit.go", "e.Epoch, e.Seq = t.Epoch, t.Seq+1", "e.Epoch, e.Seq = t.Epoch, t.Seq+2"}},
 		catcher{"internal/core/shard", "TestTheInboxTakesOnlyTheNextBatch"},
 	},
 	{
 		"take a tenant over under the epoch that it has",
-		[]edit{{"shard/claims.go", "ownership.NextEpoch(used, survivor)", "min(used, r.Epoch)"}},
+		[]edit{{"shard/apply/handover_claims.go", "ownership.NextEpoch(used, survivor)", "min(used, r.Epoch)"}},
 		catcher{"internal/core/shard", "TestATakeoverClosesTheInboxToWhatWasOnItsWay"},
 	},
 	{
@@ -1038,22 +1038,22 @@ var mutants = []mutant{
 	// P3 One order
 	{
 		"apply a batch twice",
-		[]edit{{"shard/inbox.go", "case b.First != a.Inbox.End+1 || b.Follows != a.Inbox.Head().Incarnation:", "case false:"}},
+		[]edit{{"shard/apply/inbox.go", "case b.First != a.Inbox.End+1 || b.Follows != a.Inbox.Head().Incarnation:", "case false:"}},
 		catcher{"internal/core/shard", "TestTheInboxTakesOnlyTheNextBatch"},
 	},
 	{
 		"take a batch of another term",
-		[]edit{{"shard/inbox.go", "case b.Term != a.Term:", "case false:"}},
+		[]edit{{"shard/apply/inbox.go", "case b.Term != a.Term:", "case false:"}},
 		catcher{"internal/core/shard", "TestATakeoverClosesTheInboxToWhatWasOnItsWay"},
 	},
 	{
 		"forget idempotency keys across the link",
-		[]edit{{"shard/kind_write.go", "if e.IdempotencyKey != \"\" {\n\t\tc.keepIdempotencyRecord(", "if e.IdempotencyKey != \"\" && origin == c.here {\n\t\tc.keepIdempotencyRecord("}},
+		[]edit{{"shard/apply/kind_write.go", "if e.IdempotencyKey != \"\" {\n\t\tc.keepIdempotencyRecord(", "if e.IdempotencyKey != \"\" && origin == c.Here {\n\t\tc.keepIdempotencyRecord("}},
 		catcher{"test/stories/requests", "TestACutRefusesRemoteWritesAndReportsLag"},
 	},
 	{
 		"expire keys while a region is deposed",
-		[]edit{{"shard/retention.go", "c.holdGenerations(); ", ""}},
+		[]edit{{"shard/apply/retention.go", "c.holdGenerations(); ", ""}},
 		catcher{"internal/core/shard", "TestRandomStoriesOfKeysThatExpireAgreeWithTheModelOfTheLedger"},
 	},
 	{
@@ -1063,7 +1063,7 @@ var mutants = []mutant{
 	},
 	{
 		"reuse an incarnation",
-		[]edit{{"shard/takeover.go", "c.shardState.Incarnation = r.Nonce", "c.shardState.Incarnation = max(c.shardState.Incarnation, 1)"}},
+		[]edit{{"shard/apply/takeover.go", "c.ShardState.Incarnation = r.Nonce", "c.ShardState.Incarnation = max(c.ShardState.Incarnation, 1)"}},
 		catcher{"test/stories/olddisks", "TestOldDisksNeverGiveOneTokenToTwoWrites"},
 	},
 	{
@@ -1401,12 +1401,12 @@ var mutants = []mutant{
 	},
 	{
 		"serve after a restart, unconfirmed",
-		[]edit{{"shard/takeover.go", "a.Waiting = true", ""}},
+		[]edit{{"shard/apply/takeover.go", "a.Waiting = true", ""}},
 		catcher{"test/stories/olddisks", "TestARegionThatRestartsDuringACutAnswersNothing"},
 	},
 	{
 		"give a stranded write a token of no key",
-		[]edit{{"shard/entry.go", "uint64(p.Term), p.Key[:]", "uint64(p.Term), nil"}},
+		[]edit{{"shard/apply/entry.go", "uint64(p.Term), p.Key[:]", "uint64(p.Term), nil"}},
 		simulator,
 	},
 	{
@@ -1426,22 +1426,22 @@ var mutants = []mutant{
 	},
 	{
 		"take a retry in a later term for an older use of its key",
-		[]edit{{"shard/namesakes.go", "if term > w.Term {", "if false {"}},
+		[]edit{{"shard/rules/ledger_same_key.go", "if term > w.Term {", "if false {"}},
 		catcher{shardTests, "TestAWriteOfALaterTermIsNoOlderUseOfAKey"},
 	},
 	{
 		"take two creations with one home for one tenant",
-		[]edit{{"shard/scope.go", "binary.LittleEndian.Uint64(h[:]) | 1", "binary.LittleEndian.Uint64(h[:])&0 | 1"}},
+		[]edit{{"shard/apply/tenants.go", "binary.LittleEndian.Uint64(h[:]) | 1", "binary.LittleEndian.Uint64(h[:])&0 | 1"}},
 		catcher{"test/stories/requests", "TestTwoClientsWhoCreateOneNameWithOneHomeAreNotMixed"},
 	},
 	{
 		"take over with the keys that the other region has let expire",
-		[]edit{{"shard/takeover.go", " KeysThrough: keysEndedByTakeover(c.state),", ""}},
+		[]edit{{"shard/apply/takeover.go", " KeysThrough: keysEndedByTakeover(c.State),", ""}},
 		catcher{"test/stories/retries", "TestARetryIsNotAnsweredFromAnOlderUseOfItsKeyWhoseDeliveryWasNotAcknowledged"},
 	},
 	{
 		"answer from a key that the other region may have used again",
-		[]edit{{"shard/commit.go", "if first.InDoubt(c.state.KeyDoubts, c.here) {", "if false {"}},
+		[]edit{{"shard/apply/commit.go", "if first.InDoubt(c.State.KeyDoubts, c.Here) {", "if false {"}},
 		catcher{"internal/core/shard", "TestRandomStoriesOfSurvivorsThatWereDownAndOfRivalsAgreeWithTheModelOfTheLedger"},
 	},
 	{
@@ -1451,7 +1451,7 @@ var mutants = []mutant{
 	},
 	{
 		"take a key that was held up on its way for young",
-		[]edit{{"shard/key_ages.go", "since -= int64(c.late)", "since -= 0"}},
+		[]edit{{"shard/apply/idempotency_ages.go", "since -= int64(c.late)", "since -= 0"}},
 		catcher{"test/stories/retries", "TestAKeyThatWasHeldUpOnItsWayIsNotTakenForYoung"},
 	},
 	{
@@ -1461,12 +1461,12 @@ var mutants = []mutant{
 	},
 	{
 		"answer from a key that a lost write may have used again",
-		[]edit{{"shard/takeover.go", "c.doubtKeysBeforeLoss()", ""}},
+		[]edit{{"shard/apply/takeover.go", "c.doubtKeysBeforeLoss()", ""}},
 		catcher{"test/stories/retries", "TestTheRetryOfALostWriteIsNotAnsweredFromAnOlderUseOfItsKey"},
 	},
 	{
 		"believe no calendar that says a key from before a possible loss is old",
-		[]edit{{"shard/key_doubts.go", "return byCalendar || r.Within(", "return byCalendar && false || r.Within("}},
+		[]edit{{"shard/apply/idempotency_doubts.go", "return byCalendar || r.Within(", "return byCalendar && false || r.Within("}},
 		catcher{"test/stories/retries", "TestAnOldKeyIsRefusedAfterAVouch"},
 	},
 	{
@@ -1476,32 +1476,32 @@ var mutants = []mutant{
 	},
 	{
 		"make the repeat of a change of quota again",
-		[]edit{{"shard/quota_change.go", "case first == nil:", "case true:"}},
+		[]edit{{"shard/apply/quota_change.go", "case first == nil:", "case true:"}},
 		catcher{"test/stories/budgets", "TestARepeatedChangeOfQuotaDoesNotUndoALaterOne"},
 	},
 	{
 		"believe one machine's calendar",
-		[]edit{{"shard/key_doubts.go", "c.calendarAgreed && ", ""}},
+		[]edit{{"shard/apply/idempotency_doubts.go", "c.calendarAgreed && ", ""}},
 		catcher{"test/stories/retries", "TestOneWrongCalendarRefusesNoRepeat"},
 	},
 	{
 		"answer from an old key before the peer shard has told of its losses",
-		[]edit{{"shard/key_doubts.go", " || a.Inbox.EpochBumps < a.Outbox.EpochBumps", ""}},
+		[]edit{{"shard/apply/idempotency_doubts.go", " || a.Inbox.EpochBumps < a.Outbox.EpochBumps", ""}},
 		catcher{"test/stories/retries", "TestAnOldKeyIsRefusedBeforeThePeerShardHasToldOfItsLoss"},
 	},
 	{
 		"answer from an old key while the peer shard is re-seeded",
-		[]edit{{"shard/key_doubts.go", "|| reseeding ||", "|| reseeding && false ||"}},
+		[]edit{{"shard/apply/idempotency_doubts.go", "|| reseeding ||", "|| reseeding && false ||"}},
 		catcher{shardTests, "TestAShardMayLackWritesUntilItsReseededPeerHasSpoken"},
 	},
 	{
 		"count no time for a region that was down",
-		[]edit{{"shard/key_doubts.go", "unknownTime = 2 * time.Hour", "unknownTime = time.Second"}},
+		[]edit{{"shard/apply/idempotency_doubts.go", "UnknownTime = 2 * time.Hour", "UnknownTime = time.Second"}},
 		catcher{"internal/core/shard", "TestRandomStoriesOfSurvivorsThatWereDownAndOfRivalsAgreeWithTheModelOfTheLedger"},
 	},
 	{
 		"count an abandoned log as delivered",
-		[]edit{{"shard/retention.go", "proto.Uint64(knownDelivered(state))", "proto.Uint64(a.Outbox.End)"}},
+		[]edit{{"shard/apply/retention.go", "proto.Uint64(KnownDelivered(state))", "proto.Uint64(a.Outbox.End)"}},
 		catcher{"test/stories/mirroring", "TestAnAbandonedLogDoesNotCountAsDelivered"},
 	},
 	{

@@ -9,7 +9,7 @@ var toolMutants = []mutant{
 	},
 	{
 		"tools: give an item with no epoch that of its filing",
-		[]edit{{"shard/resolve.go", "return item.WrittenEpoch", "return cmp.Or(item.WrittenEpoch, item.Write.Epoch)"}},
+		[]edit{{"shard/rules/ledger_replay.go", "return item.WrittenEpoch", "return cmp.Or(item.WrittenEpoch, item.Write.Epoch)"}},
 		catcher{"internal/core/shard", "TestAnItemWithNoEpochIsNotOrderedByThatOfItsFiling"},
 	},
 	{
@@ -29,17 +29,17 @@ var toolMutants = []mutant{
 	},
 	{
 		"tools: go on with a snapshot from a later moment",
-		[]edit{{"shard/readsnapshot.go", "p.Offset != shown.LastOffset", "false"}},
+		[]edit{{"shard/reads/snapshot.go", "p.Offset != shown.LastOffset", "false"}},
 		catcher{"test/stories/requests", "TestASnapshotOutlivesItsHolderOnlyUntilTheTenantIsWritten"},
 	},
 	{
 		"tools: let a tenant hold any number of moments",
-		[]edit{{"shard/moments.go", "own < ownMoments", "own >= 0"}},
+		[]edit{{"shard/reads/snapshot_moments.go", "own < ownMoments", "own >= 0"}},
 		catcher{"test/stories/requests", "TestATenantsOwnSnapshotsCannotStopABackup"},
 	},
 	{
 		"tools: let a slow reader fill the disk",
-		[]edit{{"shard/moments.go", "if worst == nil {", "if worst == nil || total > 0 {"}},
+		[]edit{{"shard/reads/snapshot_moments.go", "if worst == nil {", "if worst == nil || total > 0 {"}},
 		catcher{"test/stories/requests", "TestASlowReaderLosesItsMomentBeforeTheDiskFills"},
 	},
 	{
@@ -59,7 +59,7 @@ var toolMutants = []mutant{
 	},
 	{
 		"tools: force a creation among several on its namesake",
-		[]edit{{"shard/kind_creation.go", "v.conflict == conflictTenant && r.Request.InOrder", "false"}},
+		[]edit{{"shard/apply/kind_creation.go", "v.Conflict == rules.ConflictTenant && r.Request.InOrder", "false"}},
 		catcher{"internal/core/shard", "TestACreationIsForcedOnItsNamesakeOnlyAlone"},
 	},
 	{
@@ -69,32 +69,32 @@ var toolMutants = []mutant{
 	},
 	{
 		"tools: force an item over the replay of a later one",
-		[]edit{{"shard/resolve.go", "if r.Request.InOrder {", "if false {"}},
+		[]edit{{"shard/apply/ledger_replay.go", "if r.Request.InOrder {", "if false {"}},
 		catcher{"internal/core/shard", "TestAReplayInOrderDoesNotUndoThatOfALaterItem"},
 	},
 	{
 		"tools: force several items while the ledger is incomplete",
-		[]edit{{"shard/resolve.go", "retriesKnown := c.shardState.LedgerComplete() && ", "retriesKnown := "}},
+		[]edit{{"shard/apply/ledger_replay.go", "retriesKnown := c.ShardState.LedgerComplete() && ", "retriesKnown := "}},
 		catcher{"internal/core/shard", "TestAReplayInOrderWaitsUntilALaterWritesRetryIsFiled"},
 	},
 	{
 		"tools: force several items before their retries are matched",
-		[]edit{{"shard/resolve.go", " && c.state.MatchFrom == nil", ""}},
+		[]edit{{"shard/apply/ledger_replay.go", " && c.State.MatchFrom == nil", ""}},
 		catcher{"internal/core/shard", "TestAReplayInOrderWaitsUntilALaterWritesRetryIsMatched"},
 	},
 	{
 		"tools: order a stranded replay by its own epoch",
-		[]edit{{"shard/resolve.go", "w, first := item.Write, s.original(item)", "w, first := item.Write, item"}},
+		[]edit{{"shard/rules/ledger_replay.go", "w, first := item.Write, s.Original(item)", "w, first := item.Write, item"}},
 		catcher{"internal/core/shard", "TestAStrandedReplayHasThePlaceOfItsOriginalInTheOrder"},
 	},
 	{
 		"tools: order a rescued item by the epoch of its filing",
-		[]edit{{"shard/resolve.go", "return item.WrittenEpoch", "return item.Write.Epoch"}},
+		[]edit{{"shard/rules/ledger_replay.go", "return item.WrittenEpoch", "return item.Write.Epoch"}},
 		catcher{"internal/core/shard", "TestAnItemWithNoEpochIsNotOrderedByThatOfItsFiling"},
 	},
 	{
 		"tools: look for a later delete only among the tombstones",
-		[]edit{{"shard/resolve.go", "records[i] == nil && !deletesKnown &&", "false &&"}},
+		[]edit{{"shard/rules/ledger_replay.go", "records[i] == nil && !deletesKnown &&", "false &&"}},
 		catcher{"internal/core/shard", "TestAReplayInOrderDoesNotUndoARetriedDelete"},
 	},
 	{
@@ -107,17 +107,17 @@ var toolMutants = []mutant{
 	},
 	{
 		"tools: order a lost delete by its offset in a log that was used again",
-		[]edit{{"shard/resolve.go", " && atA.Incarnation == atB.Incarnation", ""}},
+		[]edit{{"shard/rules/ledger_replay.go", " && atA.Incarnation == atB.Incarnation", ""}},
 		catcher{"internal/core/shard", "TestAnItemWithNoEpochIsNotOrderedByThatOfItsFiling"},
 	},
 	{
 		"tools: force an old command over the piece of a later entry",
-		[]edit{{"shard/resolve.go", "case isRaftCommand(a) || isRaftCommand(b):", "case isRaftCommand(a) && isRaftCommand(b):"}},
+		[]edit{{"shard/rules/ledger_replay.go", "case isRaftCommand(a) || isRaftCommand(b):", "case isRaftCommand(a) && isRaftCommand(b):"}},
 		catcher{"internal/core/shard", "TestAnOldCommandIsNotForcedOverThePieceOfALaterEntry"},
 	},
 	{
 		"tools: take the last place that a command may have had for its own",
-		[]edit{{"shard/resolve.go", "(!ledger.IsPlaced(item) || !item.Write.Incomplete)", "!ledger.IsPlaced(item)"}},
+		[]edit{{"shard/rules/ledger_replay.go", "(!ledger.IsPlaced(item) || !item.Write.Incomplete)", "!ledger.IsPlaced(item)"}},
 		catcher{"internal/core/shard", "TestAnItemWithNoEpochIsNotOrderedByThatOfItsFiling"},
 	},
 	{

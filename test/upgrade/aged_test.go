@@ -24,7 +24,7 @@ const shortGeneration = 10 * time.Second
 func buildAging(t *testing.T, root string) binary {
 	dir := t.TempDir()
 	root, _ = filepath.Abs(root)
-	source, changed := root+"/internal/core/shard/idempotency.go", dir+"/idempotency.go"
+	source, changed := root+"/internal/core/shard/apply/idempotency.go", dir+"/idempotency.go"
 	rewrite(t, source, changed, `^(\tgenerationAge += ).*$`, "${1}time.Second")
 	releases.RunIn(t, root, "go", "build", "-buildvcs=true", overlay(t, source, changed), "-o", dir, "./cmd/homeport")
 	return describe(t, dir+"/homeport")

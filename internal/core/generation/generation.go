@@ -1,7 +1,7 @@
 // Package generation has the arithmetic of numbers that must rise though every disk that knew them may be lost.
 //
 // The generation is the count of epoch bumps. Each is worth one Step in every tenant's epoch, which is more than
-// takeovers and moves can add (shard/raise.go). So whoever has a generation that nobody has used needs to know nothing
+// takeovers and moves can add (shard/apply/handover_raise.go). So whoever has a generation that nobody has used needs to know nothing
 // else of the past. There are two ways to get one:
 //
 //   - While some directory remembers the generation, an automatic raise adds one.

@@ -4,8 +4,11 @@ import (
 	"testing"
 
 	"tidewell.dev/homeport/internal/core/raft/replica"
+	"tidewell.dev/homeport/internal/core/shard/apply"
 	"tidewell.dev/homeport/internal/core/shard/keyspace"
 	"tidewell.dev/homeport/internal/core/shard/ownership"
+	"tidewell.dev/homeport/internal/core/shard/reads"
+	"tidewell.dev/homeport/internal/core/shard/rules"
 	"tidewell.dev/homeport/internal/core/shard/salvage"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 	pb "tidewell.dev/homeport/proto/homeportv1"
@@ -22,23 +25,23 @@ func eastInTerm(term ownership.Term) *ownership.ShardState {
 }
 
 func TestALossyRestartIsNotProvedNorIsTheNextWhileItWaits(t *testing.T) {
-	c := &change{shardState: eastInTerm(ownership.FirstTerm)}
+	c := &apply.Change{ShardState: eastInTerm(ownership.FirstTerm)}
 	for i, step := range []struct{ lossy, proved bool }{{false, true}, {true, false}, {false, false}} {
 		c.ProbeRestart(replica.Restart{Whole: true, Lossy: step.lossy, Presumed: step.lossy, Unlisted: true})
-		if c.shardState.Proved != step.proved {
-			t.Fatalf("after restart %d the state is %v", i, c.shardState)
+		if c.ShardState.Proved != step.proved {
+			t.Fatalf("after restart %d the state is %v", i, c.ShardState)
 		}
 	}
 }
 
 func TestAShardMayLackWritesUntilItsReseededPeerHasSpoken(t *testing.T) {
-	c := &change{shardState: eastInTerm(ownership.FirstTerm.NextRound(pb.East)), workspace: &workspace{}}
-	c.state = &shardpb.State{}
-	if !c.mayLackWrites() {
+	c := &apply.Change{ShardState: eastInTerm(ownership.FirstTerm.NextRound(pb.East)), Workspace: &apply.Workspace{}}
+	c.State = &shardpb.State{}
+	if !c.MayLackWrites() {
 		t.Error("it is sure of its keys before the peer shard could tell of a loss")
 	}
-	c.shardState.Inbox = c.shardState.Outbox.CloneVT()
-	if c.mayLackWrites() {
+	c.ShardState.Inbox = c.ShardState.Outbox.CloneVT()
+	if c.MayLackWrites() {
 		t.Error("it still doubts its keys after the re-seed")
 	}
 }
@@ -49,8 +52,8 @@ func TestAWriteOfALaterTermIsNoOlderUseOfAKey(t *testing.T) {
 	item := &shardpb.Item{Write: &shardpb.Entry{Tenant: "acme", Term: uint64(ownership.FirstTerm), Epoch: 4}}
 	inForce := &keyspace.IdempotencyRecord{Origin: pb.East, Offset: 5, Epoch: 3}
 	for term, want := range map[ownership.Term]bool{ownership.FirstTerm: true, ownership.TermOf(2, pb.East): false} {
-		now := &change{shardState: eastInTerm(term)}
-		if older := east.source(east.group.Store()).isOlderUse(inForce, item, now); older != want {
+		now := &apply.Change{ShardState: eastInTerm(term)}
+		if older := east.source(east.Group.Store()).IsOlderUse(inForce, item, now); older != want {
 			t.Errorf("that a write of term %d is an older use is %v", term.Number(), older)
 		}
 	}
@@ -61,7 +64,7 @@ func TestADecisionThatFollowsAnEpochBumpWasNotCutOffBeforeIt(t *testing.T) {
 	lost.Outbox.End = 3
 	for bumped, want := range map[uint64]bool{3: true, 4: false} {
 		d := &shardpb.Decision{Origin: pb.East, Term: group.Term, BumpedOffset: &bumped}
-		if cutOff := wasCutOff(d, lost, group); cutOff != want {
+		if cutOff := rules.WasCutOff(d, lost, group); cutOff != want {
 			t.Errorf("after a bump at offset %d, that it was cut off at offset 3 is %v", bumped, cutOff)
 		}
 	}
@@ -70,11 +73,11 @@ func TestADecisionThatFollowsAnEpochBumpWasNotCutOffBeforeIt(t *testing.T) {
 // No write can be read from the old keys, so only their logs show that the shard ever had any.
 func TestKeysWithNoWriteStillNameTheLogsOfAShardThatBeganAgain(t *testing.T) {
 	east, _ := peerShards(t)
-	nothing := keyspace.Source{Keys: east.keys.OtherBank(), From: east.group.Store()}
+	nothing := keyspace.Source{Keys: east.keys.OtherBank(), From: east.Group.Store()}
 	old, named := replica.OldKeys{Unindexed: func() bool { return false }}, false
-	a := salvage.NewAudit(nothing, everyKind{}, old, ownership.NewShardState(pb.East), func(_ uint64, write []byte) {
+	a := salvage.NewAudit(nothing, apply.EveryKind{}, old, ownership.NewShardState(pb.East), func(_ uint64, write []byte) {
 		item := &shardpb.Item{}
-		named = named || item.UnmarshalVT(write) == nil && onlyNamesLogs(item)
+		named = named || item.UnmarshalVT(write) == nil && reads.OnlyNamesLogs(item)
 	})
 	own := eastInTerm(ownership.FirstTerm)
 	own.Outbox.Trimmed = own.Outbox.End

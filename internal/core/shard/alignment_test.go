@@ -28,7 +28,7 @@ func newTwoReplicas(t *testing.T) twoReplicas {
 }
 
 func (l *lone) changeState(edit func(*shardpb.State)) {
-	edit(l.work.state)
+	edit(l.Work.State)
 	l.adoptState(true)
 }
 

@@ -8,6 +8,7 @@ import (
 
 	"tidewell.dev/homeport/internal/codec"
 	"tidewell.dev/homeport/internal/core/raft/replica"
+	"tidewell.dev/homeport/internal/core/shard/cache"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
@@ -41,21 +42,21 @@ func BenchmarkApply(b *testing.B) {
 		l.do(first)
 		l.checkpoint()
 		for b.Loop() {
-			l.group.Store().DropUnsaved()
+			l.Group.Store().DropUnsaved()
 			if err := l.Load(); err != nil {
 				b.Fatal(err)
 			}
 			l.Loaded()
-			l.work.bloomFilter = &bloomFilter{}
+			l.Work.BloomFilter = &cache.BloomFilter{}
 			for some := range slices.Chunk(entries, atOnce) {
-				batch := l.group.Store().Batch()
+				batch := l.Group.Store().Batch()
 				if err := l.Apply(batch, slices.Values(some)); err != nil {
 					b.Fatal(err)
 				}
 				l.Applied(batch)
 			}
 		}
-		if _, tenant := l.tenants.Load().cached("acme"); tenant.Seq != puts {
+		if _, tenant := l.Tenants.Load().Cached("acme"); tenant.Seq != puts {
 			b.Fatalf("%d puts were made", tenant.Seq)
 		}
 		b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*puts), "ns/put")

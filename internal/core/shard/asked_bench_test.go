@@ -51,7 +51,7 @@ func BenchmarkOrder(b *testing.B) {
 }
 
 func (l *lone) itemIDs() (ids []string) {
-	s := l.source(l.group.Store())
+	s := l.source(l.Group.Store())
 	start, end := s.Table(schema.Ledger)
 	s.Scan(start, end, func(key, _ []byte) bool {
 		ids = append(ids, ledger.IDSpelling.EncodeToString(s.Rest(key)))

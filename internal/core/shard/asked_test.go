@@ -8,7 +8,9 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"tidewell.dev/homeport/internal/core/shard/apply"
 	"tidewell.dev/homeport/internal/core/shard/keyspace"
+	"tidewell.dev/homeport/internal/core/shard/rules"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 	"tidewell.dev/homeport/internal/core/storage/engine"
 	"tidewell.dev/homeport/internal/limits"
@@ -41,7 +43,7 @@ func (l *lone) make(ops ...*pb.Op) *pb.CommitResponse {
 func (l *lone) mustHold(key, want string) {
 	l.t.Helper()
 	if got := l.get(key); got != want {
-		l.t.Fatalf("%s has %.200s in %s, want %.200s", l.region.Name(), got, key, want)
+		l.t.Fatalf("%s has %.200s in %s, want %.200s", l.Region.Name(), got, key, want)
 	}
 }
 
@@ -72,7 +74,7 @@ func TestARepeatGetsTheSameResultsInEitherRegion(t *testing.T) {
 	west.takeOver()
 	for _, l := range []*lone{east, west} {
 		if again := l.ask("once", order...); !proto.Equal(again.GetCommit(), first) {
-			t.Errorf("%s answers the repeat %v, want %v", l.region.Name(), again, first)
+			t.Errorf("%s answers the repeat %v, want %v", l.Region.Name(), again, first)
 		}
 		l.mustHold("stock", `{"n": 0}`)
 	}
@@ -143,7 +145,7 @@ func TestLimitsHoldOnWhatIsWorkedOut(t *testing.T) {
 	commit := &pb.CommitRequest{Tenant: "acme", Ops: slices.Repeat([]*pb.Op{addOp("0", "/n", 0)}, limits.CommitOps)}
 	east.ProposeCommit(east.Compress(commit), func(r Result) { result = r })
 	east.make(checkOp("0", ""))
-	if result.Response.GetCommit() == nil || result.ReadBytes/limits.RecordBytes != 1+chargePerByteLeft {
+	if result.Response.GetCommit() == nil || result.ReadBytes/limits.RecordBytes != 1+rules.ChargePerByteLeft {
 		t.Errorf("a thousand adds read %d bytes, and were refused with %v", result.ReadBytes,
 			result.Response.GetError())
 	}
@@ -151,7 +153,7 @@ func TestLimitsHoldOnWhatIsWorkedOut(t *testing.T) {
 
 func TestNothingIsWorkedOutOnALostRecord(t *testing.T) {
 	east, _, _ := stocked(t)
-	east.inOneBatch(func(c *change) { c.setRecord("acme", "a", keyspace.StandIn(1, engine.Checksum{})) })
+	east.inOneBatch(func(c *apply.Change) { c.SetRecord("acme", "a", keyspace.StandIn(1, engine.Checksum{})) })
 	for _, op := range []*pb.Op{addOp("a", "", 1), mergeOp("a", "{}"), checkOp("a", `{"":0}`)} {
 		if got := east.ask("", op); got.GetError().GetCode() != pb.Code_CODE_UNAVAILABLE {
 			t.Errorf("%v was answered %v", op, got)
@@ -168,7 +170,7 @@ func TestWhatIsWorkedOutIsStoredAlikeByEveryRelease(t *testing.T) {
 		fmt.Fprintf(&lots, `{"lot":"%x","cost":%d},`, i*i*7919, i%89)
 	}
 	east.make(mergeOp("a", `{"lots":[`+lots.String()+`0]}`))
-	compressed := keyspace.ParseRecord(east.source(east.group.Store()).Get(east.keys.Record("acme", "a"))).Compressed
+	compressed := keyspace.ParseRecord(east.source(east.Group.Store()).Get(east.keys.Record("acme", "a"))).Compressed
 	if got, want := engine.ChecksumOf(compressed), (engine.Checksum{Size: 12728, CRC: 3289568253}); got != want {
 		t.Errorf("it is stored as %+v, and was as %+v", got, want)
 	}

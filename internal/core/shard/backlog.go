@@ -3,6 +3,7 @@ package shard
 import (
 	"math"
 
+	"tidewell.dev/homeport/internal/core/shard/apply"
 	"tidewell.dev/homeport/internal/core/shard/ownership"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 	"tidewell.dev/homeport/internal/release"
@@ -15,38 +16,12 @@ import (
 // Within a part they are taken to be alike. It is an estimate, which no command's effect depends on, and replicas need
 // not agree on it. Each tick stores the leader's, for the replicas that start later to go on from.
 
-const (
-	// A part is closed once it has leastPartBytes, and one in partShare of the backlog. So there are a few dozen.
-	leastPartBytes, partShare = 64 << 10, 8
-	// itemBytes is about what an item of the ledger takes on a disk, with its index, beyond its entry in a log.
-	// Its keys also have the tenant's name, so often.
-	itemBytes, itemNames = 250, 4
-)
-
-// BacklogSize is what some entries of an outbox take, in bytes.
-type BacklogSize struct {
-	// Held is on the disk now: the entries, and their undos.
-	Held int64
-	// Growth is how much more than that the shard would hold for good, had they been undone and filed in the ledger.
-	// It is negative if they added large records.
-	Growth int64
-}
-
 // backlog belongs to the loop.
 type backlog struct {
 	// parts are in the order of the outbox. The first begins after the offset floor.
 	parts []*shardpb.BacklogPart
 	floor uint64
 	held  int64 // by all parts
-}
-
-// noteStrandable counts what a write adds to the backlog beside its entry.
-func (c *change) noteStrandable(e *shardpb.Entry, undo *waitingUndo) {
-	c.backlog.Growth += int64(itemBytes + itemNames*len(e.Tenant))
-	for i, stored := range undo.before {
-		c.backlog.Held += int64(len(undo.abridge(c.here, stored)))
-		c.backlog.Growth += int64(len(stored) - len(e.Ops[i].Value))
-	}
 }
 
 // load begins with the parts that the last tick stored. Later entries are taken to be like the last of those.
@@ -60,7 +35,7 @@ func (b *backlog) load(state *shardpb.State) {
 	if len(b.parts) == 0 {
 		b.floor = a.UndoFloor
 		if state.DeliveredBeforeAbandoning == nil { // All that is known below release.Rolling.
-			b.add(a.Outbox.End, BacklogSize{Held: int64(state.OwedBytes)})
+			b.add(a.Outbox.End, apply.BacklogSize{Held: int64(state.OwedBytes)})
 		}
 	} else if end := b.end(); end < a.Outbox.End {
 		last := len(b.parts) - 1
@@ -70,11 +45,11 @@ func (b *backlog) load(state *shardpb.State) {
 }
 
 // add counts the entries that have come since the last that it counted.
-func (b *backlog) add(through uint64, size BacklogSize) {
+func (b *backlog) add(through uint64, size apply.BacklogSize) {
 	if through <= b.end() {
 		return
 	}
-	if n := len(b.parts); n == 0 || b.parts[n-1].Held >= max(leastPartBytes, b.held/partShare) {
+	if n := len(b.parts); n == 0 || b.parts[n-1].Held >= max(apply.LeastPartBytes, b.held/apply.PartShare) {
 		b.parts = append(b.parts, &shardpb.BacklogPart{})
 	}
 	last := b.parts[len(b.parts)-1]
@@ -116,13 +91,13 @@ func (b *backlog) start(part int) uint64 {
 func (b *backlog) end() uint64 { return b.start(len(b.parts)) }
 
 // portion returns the size of so many entries, of a part that has so many in all.
-func portion(part *shardpb.BacklogPart, entries, of uint64) BacklogSize {
+func portion(part *shardpb.BacklogPart, entries, of uint64) apply.BacklogSize {
 	scaled := func(bytes int64) int64 { return int64(float64(bytes) * (float64(entries) / float64(of))) }
-	return BacklogSize{scaled(part.Held), scaled(part.Growth)}
+	return apply.BacklogSize{Held: scaled(part.Held), Growth: scaled(part.Growth)}
 }
 
 // between returns the size of the entries after one offset, through another.
-func (b *backlog) between(after, through uint64) (size BacklogSize) {
+func (b *backlog) between(after, through uint64) (size apply.BacklogSize) {
 	for i, part := range b.parts {
 		start := b.start(i)
 		if from, to := max(after, start), min(through, part.Through); from < to {
@@ -138,7 +113,7 @@ func (b *backlog) between(after, through uint64) (size BacklogSize) {
 func (s *Shard) BacklogBytes() int64 { return s.backlog.held }
 
 // Unfiled returns the size of the entries that a rejoin has yet to undo, or would have to if it began now.
-func (s *Shard) Unfiled() BacklogSize {
+func (s *Shard) Unfiled() apply.BacklogSize {
 	outbox := s.ShardState().Outbox
 	if stranding, offset := outbox.NextToUndo(); stranding != nil {
 		return s.backlog.between(0, offset)
@@ -170,7 +145,7 @@ func lastStranded(outbox *ownership.Log) (offset uint64) {
 
 // backlogToStore returns the count for a tick to carry, or nil if it is too small to matter.
 func (s *Shard) backlogToStore() *shardpb.Backlog {
-	if s.backlog.held < leastPartBytes || s.Level() < release.Rolling {
+	if s.backlog.held < apply.LeastPartBytes || s.Level() < release.Rolling {
 		return nil
 	}
 	return &shardpb.Backlog{Floor: s.backlog.floor, Parts: s.backlog.parts}

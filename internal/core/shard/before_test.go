@@ -12,7 +12,7 @@ import (
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
-// deletesOf returns one commit that deletes the records named 0 to n-1.
+// DeletesOf returns one commit that deletes the records named 0 to n-1.
 func deletesOf(n int) *pb.CommitRequest {
 	commit := &pb.CommitRequest{Tenant: "acme"}
 	for i := range n {
@@ -43,10 +43,10 @@ func TestTheLimitOnWhatIsOverwrittenHoldsForRecordsOnDiskInEitherRegion(t *testi
 		}
 		l.Loaded()
 		if most := l.MayRead(&pb.Request{Body: &pb.Request_Commit{Commit: deletesOf(records)}}); most != limits.OverwrittenBytes {
-			t.Errorf("%v tells admission that the deletes may read %d bytes", l.region, most)
+			t.Errorf("%v tells admission that the deletes may read %d bytes", l.Region, most)
 		}
 		if r := l.deleteAll(records); r.Response.GetError().GetCode() != pb.Code_CODE_TOO_LARGE {
-			t.Errorf("%v answered %v", l.region, r.Response)
+			t.Errorf("%v answered %v", l.Region, r.Response)
 		}
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"tidewell.dev/homeport/internal/core/shard/apply"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
@@ -40,7 +41,7 @@ func TestAStepOfOneItemClosesItsNamesakeToo(t *testing.T) {
 }
 
 func TestAStepMissesNoItemBetweenItsPrefetches(t *testing.T) {
-	const items = 2*itemsPrefetched + 1
+	const items = 2*apply.ItemsPrefetched + 1
 	east, west := peerShards(t)
 	for i := range items {
 		east.write(fmt.Sprint(i))

@@ -2,197 +2,199 @@ package shard
 
 import (
 	"slices"
+	"sync"
 
+	"tidewell.dev/homeport/internal/codec"
+	"tidewell.dev/homeport/internal/core/shard/apply"
+	"tidewell.dev/homeport/internal/core/shard/cache"
 	"tidewell.dev/homeport/internal/core/shard/keyspace"
+	"tidewell.dev/homeport/internal/core/shard/reads"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
+	"tidewell.dev/homeport/internal/core/storage/compression"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
-// committer judges a commit or a change of quota by its tenant and records, and appends it to the outbox if it is accepted.
-type committer struct {
-	undos  *undoLog
-	ledger *ledgerWriter
-	outbox *outboxWriter
+// CompressedCommit is a client's commit as an encoded command, with its documents compressed. Making one
+// depends on nothing that the loop decides.
+type CompressedCommit struct {
+	// Scope is that of its request.
+	Scope *pb.TenantScope
+	// Withheld keeps it out of the log. It is then refused if its tenant does not exist, and otherwise routed again.
+	Withheld bool
 
-	// entry is each commit's in turn. One that is given to its kind cannot be on the stack, and nothing keeps it.
-	entry shardpb.Entry
+	request *pb.CommitRequest
+	encoded []byte
 }
 
-// commit judges a client's write: first its key, then the owner, the epoch, the conditions and the quota.
-// Judging here, in the order of the Raft log, is what makes the epoch a fence: no pause between a
-// check and the write can matter, because there is no such gap.
-func (cm *committer) commit(c *change, r *pb.CommitRequest, fingerprint uint64, lost []*shardpb.LostRecord) Result {
-	if e := Unwritable(c.shardState); e != nil {
-		return refused(e)
+// Compress leaves the request as it is, since it may yet go to another node. It does without a dictionary that cannot
+// be read. It blocks, and is safe from any goroutine.
+func (s *Shard) Compress(r *pb.CommitRequest) *CompressedCommit {
+	if p := s.CompressAtOnce(r); p != nil {
+		return p
 	}
-	if c.state.HasDeletions && c.current(r.Tenant).Deleted {
-		return refused(noSuchTenant(r.Tenant))
-	}
-	first := c.findIdempotencyRecord(r.Tenant, r.GetIdempotencyKey())
-	if first != nil && c.hasExpired(r.Tenant, first) {
-		first = nil
-	}
-	if first != nil && cm.ledger.mayHaveOutlived(c, r, first) {
-		return refused(errRetryOfHidden())
-	}
-	if first != nil && !cm.ledger.outlived(c, r, fingerprint, first) {
-		if first.InDoubt(c.state.KeyDoubts, c.here) {
-			return refused(errKeyInDoubt(c.here))
-		}
-		if loss := c.lossThatMayHaveUsed(first); loss != nil {
-			return refused(errKeyBeforeLoss(loss))
-		}
-		if c.isFromBeforeRecovery(first) {
-			return refused(errKeyBeforeRecovery())
-		}
-		if c.mayLackWrites() && c.overAnHourOld(first) {
-			return refused(errOldKeyAfterLoss())
-		}
-		if first.Fingerprint != fingerprint {
-			return refused(pb.Errorf(pb.Code_CODE_IDEMPOTENCY_MISMATCH, "this idempotency key was used for a different write; use a new key for each write"))
-		}
-		return cm.answer(c, r.Tenant, first)
-	}
-	if c.authority(r.Tenant).Owner != c.here {
-		if first != nil {
-			return refused(errRetryElsewhere(r, c.authority(r.Tenant)))
-		}
-		return Result{Elsewhere: true}
-	}
-	t := c.current(r.Tenant)
-	if !t.Exists() {
-		return refused(noSuchTenant(r.Tenant))
-	}
-	if r.Epoch != 0 && r.Epoch != t.Epoch {
-		return refused(StaleEpoch(r.Epoch, t.Epoch, t.Owner))
-	}
-	if cm.ledger.repeatsForcedPiece(c, r, fingerprint) {
-		return refused(errRetryOfPiece())
-	}
-	if e := cm.ledger.judgeResolves(c, r, fingerprint); e != nil {
-		return refused(e)
-	}
-	if c.cannotRead(r.Tenant, r.Ops) {
-		return refused(pb.Errorf(pb.Code_CODE_UNAVAILABLE, "the tenant's shard was re-seeded during the write; try again"))
-	}
-	made, e := cm.judgeOps(c, r, lost)
-	if e != nil {
-		return refused(e)
-	}
-	added, e := cm.withinQuota(c, r.Tenant, made.ops, made.before)
-	if e != nil {
-		return refused(e)
-	}
-	entry := &cm.entry
-	entry.Tenant, entry.Ops = r.Tenant, made.ops
-	entry.Asked, entry.Resolves = made.asked, r.Resolves
-	entry.IdempotencyKey, entry.Fingerprint = r.GetIdempotencyKey(), fingerprint
-	entry.Replaced = c.replacedByCommit(entry, made.before)
-	offset := cm.write(c, entry, made.before, added)
-	*entry = shardpb.Entry{}
-	t = c.current(r.Tenant)
-	answer := cm.answer(c, r.Tenant, &keyspace.IdempotencyRecord{
-		Origin: c.here, Offset: offset, Epoch: t.Epoch, Seq: t.Seq, Results: string(made.asked.GetResults()),
+	t := cache.Absent
+	var d *compression.Dictionary
+	s.Look(func(read *reads.Reading) {
+		_, t = s.Tenants.Load().Fetch(read.Keyspace(), r.Tenant)
+		d = read.Dictionary(r.Tenant, t.Dictionary.Id)
 	})
-	answer.Added = added
-	return answer
+	return s.compressFor(t, d, r)
 }
 
-// errRetryElsewhere refuses the retry of a stranded write in a region that does not own its tenant. Such a write is proposed only because
-// its key is known here, and its epoch is stale or its owner out of reach. If it were passed on, it would be proposed again.
-func errRetryElsewhere(r *pb.CommitRequest, t *keyspace.Row) *pb.Error {
-	if r.Epoch != 0 && r.Epoch < t.Epoch {
-		return StaleEpoch(r.Epoch, t.Epoch, t.Owner)
-	}
-	return pb.Errorf(pb.Code_CODE_OWNER_UNREACHABLE, "this repeats a stranded write, and only %s can make it; write there, or try again later", t.Owner.Name())
-}
-
-// judgeOps returns what a commit would write, if its records allow it.
-func (cm *committer) judgeOps(c *change, r *pb.CommitRequest, lost []*shardpb.LostRecord) (outcome, *pb.Error) {
-	if r.WorkedOut() {
-		return cm.workOut(c, r, lost)
-	}
-	before, e := cm.overwritten(c, r.Tenant, r.Ops, lost)
-	if e != nil {
-		return outcome{}, e
-	}
-	var failed failures
-	for i, op := range r.Ops {
-		if keyspace.IsStandIn(before[i]) && needsRecord(op) {
-			if failed.refusal != nil {
-				break
-			}
-			c.stopReplay(c.shardState.Outbox.End)
-			return outcome{}, damagedRecord(op.Key)
+// CompressAtOnce is like Compress, but returns nil where that would read the store.
+func (s *Shard) CompressAtOnce(r *pb.CommitRequest) *CompressedCommit {
+	if r.WorkedOut() { // Its documents are compressed once they are known.
+		command := &shardpb.Command{
+			Body: &shardpb.Command_Commit{Commit: r}, Fingerprint: keyspace.Fingerprint(r.Ops, r.Resolves...),
 		}
-		if why := unmet(c.shardState, op, before[i]); why != nil {
-			failed.add(c.shardState, i, op.Key, before[i], why)
+		return &CompressedCommit{request: r, encoded: codec.Encode(command)}
+	}
+	_, t := s.Tenants.Load().Cached(r.Tenant)
+	if t == nil {
+		return nil
+	}
+	if t.Dictionary.Id == 0 {
+		return s.compressFor(t, nil, r)
+	}
+	if d := s.Behind.Load().Dictionaries.Cached(r.Tenant, t.Dictionary.Id); d != nil {
+		return s.compressFor(t, d, r)
+	}
+	return nil
+}
+
+// compressFor takes the tenant's dictionary, or nil.
+func (s *Shard) compressFor(t *keyspace.Row, current *compression.Dictionary, r *pb.CommitRequest) *CompressedCommit {
+	var shared *compression.Dictionary
+	if t.Dictionary.Shared(s.Region, s.Behind.Load().Delivered) {
+		shared = current
+	}
+	room := commitRooms.Get().(*commitRoom)
+	defer room.release()
+	commit, command := &room.commit, &room.command
+	*commit = pb.CommitRequest{Tenant: r.Tenant, IdempotencyKey: r.IdempotencyKey, Epoch: r.Epoch, Resolves: r.Resolves}
+	commit.Ops = room.compressOps(shared, r.Ops)
+	room.body.Commit = commit
+	command.Body = &room.body
+	command.Fingerprint = keyspace.Fingerprint(r.Ops, r.Resolves...)
+	command.MayCondense = apply.MayCondense(r.Ops)
+	if d := s.worthOffering(t, current, shared, r.Ops, commit.Ops); d != nil {
+		commit.Ops = room.compressOps(d, r.Ops)
+		command.Offered = &shardpb.TenantDictionary{Stored: d.Bytes()}
+	}
+	return &CompressedCommit{request: r, encoded: codec.Encode(command)}
+}
+
+// commitRoom has all the parts of a small commit's command, which are needed only until that is encoded.
+type commitRoom struct {
+	command   shardpb.Command
+	body      shardpb.Command_Commit
+	commit    pb.CommitRequest
+	ops       []pb.Op
+	listed    []*pb.Op
+	firstRoom [compression.LargeBytes]byte // for the first document
+}
+
+var commitRooms = sync.Pool{New: func() any { return new(commitRoom) }}
+
+func (room *commitRoom) release() {
+	room.command, room.commit = shardpb.Command{}, pb.CommitRequest{}
+	room.ops, room.listed = apply.Emptied(room.ops), apply.Emptied(room.listed)
+	commitRooms.Put(room)
+}
+
+// compressOps replaces those of an earlier call.
+func (room *commitRoom) compressOps(d *compression.Dictionary, plain []*pb.Op) []*pb.Op {
+	room.ops, room.listed = slices.Grow(room.ops[:0], len(plain))[:len(plain)], room.listed[:0]
+	spare := room.firstRoom[:]
+	for i, op := range plain {
+		value := compression.CompressIn(spare, d, op.Value)
+		spare = nil
+		room.ops[i] = pb.Op{Key: op.Key, Value: value, IfMatch: op.IfMatch, IfAbsent: op.IfAbsent}
+		room.listed = append(room.listed, &room.ops[i])
+	}
+	return room.listed
+}
+
+// trainingGap has only one in so many of a tenant's large commits train, after its first few. Some tenants' documents
+// never compress.
+const trainingGap = 8
+
+// worthOffering returns a dictionary that a commit should bring with it, or nil. The commit has been compressed with
+// the shared one.
+func (s *Shard) worthOffering(
+	t *keyspace.Row, current, shared *compression.Dictionary, plain, compressed []*pb.Op,
+) *compression.Dictionary {
+	_, size := apply.SmallBytes(compressed)
+	if size < compression.FewestSampleBytes || apply.Suits(shared, compressed) {
+		return nil
+	}
+	if t.MayRenewDictionary() && (t.Seq < trainingGap || t.Seq%trainingGap == 0) {
+		documents := make([][]byte, len(plain))
+		for i, op := range plain {
+			documents[i] = op.Value
 		}
-		op.IfMatch, op.IfAbsent = nil, false
+		if better := compression.Improve(current, documents, s.NameDictionary); better != nil {
+			return better
+		}
 	}
-	return outcome{ops: r.Ops, before: before}, failed.refusal
+	if current != shared && 4*current.StoredBytes() <= size {
+		return current
+	}
+	return nil
 }
 
-// write gives an accepted write its place in the tenant's order, and keeps what undoes it.
-func (cm *committer) write(c *change, e *shardpb.Entry, overwritten [][]byte, added keyspace.Size) (offset uint64) {
-	t := c.current(e.Tenant)
-	e.Epoch, e.Seq = t.Epoch, t.Seq+1
-	e.RecordsAdded, e.BytesAdded = added.Records, added.Bytes
-	e.Scoped = c.scope != nil && t.Identity().ByName()
-	if e.IdempotencyKey != "" {
-		e.AgeSeconds = ageSeconds(c.state)
+// Takes reports whether this replica would propose a write to the tenant, as of a moment ago. It is only a hint
+// of whether compression is worth the work. Safe from any goroutine.
+func (s *Shard) Takes(tenant string) bool {
+	if !s.Behind.Load().Leading {
+		return false
 	}
-	undo := waitingUndo{floor: max(c.shardState.UndoFloor, c.shardState.Outbox.Trimmed), lastOrigin: t.LastOrigin, lastOffset: t.LastOffset, before: overwritten}
-	cm.ledger.supersedeRepeats(c, e)
-	c.judgeEarlierAttempts(e, overwritten)
-	cm.ledger.displace(c, e)
-	c.workOutMarks(e, overwritten)
-	c.markReplaced(e, overwritten)
-	c.attachDictionaries(e)
-	c.noteReview(e)
-	undo.offset = cm.outbox.append(c, e)
-	if slices.ContainsFunc(overwritten, keyspace.IsStandIn) { // It cannot be undone, so if a takeover strands it the shard is re-seeded.
-		undo.before, c.shardState.IrreversibleAt, c.restated = nil, undo.offset, true
-	}
-	c.noteStrandable(e, &undo)
-	cm.undos.keepUndo(c, undo)
-	return undo.offset
+	owner, epoch, _ := s.Owner(tenant)
+	return epoch != 0 && owner == s.Region
 }
 
-func (cm *committer) answer(c *change, tenant string, r *keyspace.IdempotencyRecord) (answer Result) {
-	if !c.awaited {
-		return answer
+// ProposeCommit is Propose for a client's commit.
+func (s *Shard) ProposeCommit(p *CompressedCommit, done func(Result)) {
+	_, t := s.Tenants.Load().Cached(p.request.Tenant)
+	if p.Withheld || s.state.HasDeletions && t != nil && !t.TakesCommits(p.Scope) {
+		withheld := &shardpb.Command_WithheldCommit{WithheldCommit: p.request.Tenant}
+		s.Propose(&shardpb.Command{Body: withheld, Scope: p.Scope}, done)
+		return
 	}
-	parts := &struct {
-		response pb.Response
-		body     pb.Response_Commit
-	}{body: pb.Response_Commit{Commit: c.describeCommit(tenant, r)}}
-	parts.response.Body = &parts.body
-	answer.Response = &parts.response
-	if r.Origin == c.here {
-		answer.Offset = r.Offset
+	lost, refusal := s.lostRecords(p.request)
+	if refusal != nil {
+		done(apply.Refused(refusal))
+		return
 	}
-	return answer
+	command := &s.commitHeader
+	*command = shardpb.Command{Lost: lost, MayRecount: s.mayRecount(p.request.Tenant, lost), Scope: p.Scope}
+	if p.request.WorkedOut() {
+		command.LostDictionaries = s.lostDictionaries(p.request.Tenant)
+	}
+	if p.Scope == nil && t != nil && t.Exists() {
+		s.proposedFor = pb.TenantScope{FirstHome: t.FirstHome, Creation: t.Creation}
+		command.ProposedFor = &s.proposedFor
+	}
+	need := s.NeedOf(p.request)
+	done = s.noteProposed(p.request, done)
+	s.propose(command, p.encoded, need, done)
 }
 
-func (c *change) describeCommit(tenant string, r *keyspace.IdempotencyRecord) *pb.CommitResponse {
-	p := c.shardState.Position(r.Origin, r.Offset)
-	return &pb.CommitResponse{
-		Token: p.Token(tenant), Etag: p.ETag(), Epoch: r.Epoch, Seq: r.Seq, Span: p.Incarnation + uint64(p.Term),
-		Results: decodeResults(r.Results),
+// A record that an earlier release stored may be lost together with its length, and a write that replaces it cannot
+// then say how many bytes it frees. So the write that replaces a tenant's last lost record counts what the tenant
+// holds. That reads all its records, but only once.
+
+// mayRecount reports whether a commit may replace a lost record, and leaves its tenant none that the leader knows of.
+// It runs on the loop.
+func (s *Shard) mayRecount(tenant string, replaced []*shardpb.LostRecord) bool {
+	if len(replaced) == 0 && !s.state.MayHaveStandIns {
+		return false
 	}
-}
-
-// isDelete takes an operation of an entry.
-func isDelete(op *pb.Op) bool { return len(op.Value) == 0 }
-
-func noSuchTenant(name string) *pb.Error {
-	return pb.Errorf(pb.Code_CODE_TENANT_NOT_FOUND, "there is no tenant %q; create it with PUT /v1/tenants/%[1]s", name)
-}
-
-// StaleEpoch refuses a write that asked for an epoch other than the tenant's.
-func StaleEpoch(asked, epoch uint64, owner pb.Region) *pb.Error {
-	e := pb.Errorf(pb.Code_CODE_STALE_EPOCH, "the tenant is owned by %s under epoch %d, not %d; read it again before you write", owner.Name(), epoch, asked)
-	e.Epoch, e.Owner = epoch, owner
-	return e
+	for _, d := range s.Group.LostValues() {
+		isIt := func(l *shardpb.LostRecord) bool { return l.Size == d.Checksum.Size && l.Crc == d.Checksum.CRC }
+		if of, _, isRecord := s.keys.RecordOf(d); isRecord && of == tenant && !slices.ContainsFunc(replaced, isIt) {
+			return false
+		}
+	}
+	return true
 }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"tidewell.dev/homeport/internal/core/shard/ledger"
+	"tidewell.dev/homeport/internal/core/shard/rules"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 	"tidewell.dev/homeport/internal/release"
 	pb "tidewell.dev/homeport/proto/homeportv1"
@@ -75,7 +76,7 @@ func TestForceWorksNoAddOutBeneathAConditionThatFails(t *testing.T) {
 				}
 			}
 			west.mustHold("stock", `{"n":6}`)
-			bothSay(t, east, west, conflictGuard)
+			bothSay(t, east, west, rules.ConflictGuard)
 		})
 	}
 }
@@ -84,7 +85,7 @@ func TestForceStillPassesTheConditionOfACommitWithNoAdd(t *testing.T) {
 	east, west, etag := shopping(t)
 	east.make(cancellation(etag)[0])
 	strand(east, west, []*pb.Op{putOp("order", `{"s":"packed"}`)})
-	bothSay(t, east, west, conflictWritten)
+	bothSay(t, east, west, rules.ConflictWritten)
 	west.resolve(&pb.ResolveRequest{Id: west.ledger()[0].Id, Force: true})
 	west.mustHold("order", `{"s":"cancelled"}`)
 }
@@ -112,7 +113,7 @@ func TestBeforeAnUpgradeIsFinishedReplicasPassSuchConditions(t *testing.T) {
 	east, west, etag := shoppingAt(t, release.Identities)
 	east.make(cancellation(etag)...)
 	strand(east, west, cancellation(etag))
-	bothSay(t, east, west, conflictGuard)
+	bothSay(t, east, west, rules.ConflictGuard)
 	west.resolve(&pb.ResolveRequest{Id: west.ledger()[0].Id, Force: true})
 	west.mustHold("stock", `{"n":7}`)
 }
@@ -174,7 +175,7 @@ func TestAConflictSaysWhatForceWouldMeetInItsTurn(t *testing.T) {
 					got = append(got, l.listedAlone(item).Conflict.Name())
 				}
 				if strings.Join(got, "/") != c.want {
-					t.Errorf("%s lists %q, want %q", l.region.Name(), got, c.want)
+					t.Errorf("%s lists %q, want %q", l.Region.Name(), got, c.want)
 				}
 			}
 		})
@@ -194,7 +195,7 @@ func TestAQuotaIsNotHiddenByAConflictThatForcePasses(t *testing.T) {
 	strand(east, west, []*pb.Op{putOp("order", "{}")})
 	quota := &pb.SetQuotaRequest{Tenant: "acme", MaxBytes: new(uint64(500))}
 	west.do(&shardpb.Command{Body: &shardpb.Command_SetQuota{SetQuota: &shardpb.SetQuota{Request: quota}}})
-	bothSay(t, west, west, conflictQuota)
+	bothSay(t, west, west, rules.ConflictQuota)
 	if refusal := west.tryReplay(west.ledger()[0], false).GetError(); refusal.GetCode() != pb.Code_CODE_QUOTA_EXCEEDED {
 		t.Errorf("the replay was answered %v", refusal)
 	}
@@ -208,16 +209,16 @@ func TestACommitIsNotGivenUpForTheOpenWriteThatItResolves(t *testing.T) {
 	west.do(commitOf(&pb.CommitRequest{Tenant: "acme", Ops: merged, Resolves: []string{west.ledger()[0].Id}}))
 	strandIn(3, west, east)
 	east.put("order", "3")
-	bothSay(t, east, east, conflictWritten, conflictWritten)
+	bothSay(t, east, east, rules.ConflictWritten, rules.ConflictWritten)
 }
 
 func TestAnItemTooFarBackToForeseeIsNotCalledGuard(t *testing.T) {
 	east, west, _ := shopping(t)
 	east.makeEach([]*pb.Op{takeStock(1), takeStock(-1), takeStock(1), takeStock(4)})
 	strand(east, west, []*pb.Op{takeStock(5)})
-	bothSay(t, west, west, conflictGuard, noConflict, conflictEarlier, conflictGuard)
+	bothSay(t, west, west, rules.ConflictGuard, rules.NoConflict, rules.ConflictEarlier, rules.ConflictGuard)
 	west.TrialBytes = 1
-	bothSay(t, west, west, conflictGuard, noConflict, conflictEarlier, conflictEarlier)
+	bothSay(t, west, west, rules.ConflictGuard, rules.NoConflict, rules.ConflictEarlier, rules.ConflictEarlier)
 }
 
 // shopStory has both regions place, cancel and pack orders, and restock. It knows nothing of the ledger's rules, and
@@ -264,8 +265,8 @@ func (s *shopStory) trade() {
 	}
 	ops := choices[s.random.IntN(len(choices))]
 	if s.ask("", ops...).GetError() == nil {
-		s.told = append(s.told, fmt.Sprint(s.region.Name(), ops))
-		s.writtenSince[ops[0].Key] = s.region == pb.West
+		s.told = append(s.told, fmt.Sprint(s.Region.Name(), ops))
+		s.writtenSince[ops[0].Key] = s.Region == pb.West
 	}
 }
 
@@ -286,7 +287,7 @@ func (s *shopStory) forceAll() (refused []string) {
 		now := s.listedAlone(item)
 		made := s.replays(item, true)
 		s.require(made == (now.ForceRefusal == ""), "force did not do as the item said", now)
-		s.require(made == (now.Conflict != conflictGuard), "in its turn, the conflict misled", now)
+		s.require(made == (now.Conflict != rules.ConflictGuard), "in its turn, the conflict misled", now)
 		if !made {
 			refused = append(refused, item.Id)
 			s.discard(item)
@@ -317,9 +318,9 @@ func TestRandomLedgersSayWhatTheirReplaysWillDo(t *testing.T) {
 			for i, after := range bulk.ledger() {
 				item := listed[i]
 				seen[item.Conflict]++
-				needsNoForce := item.Conflict == noConflict || after.State == ledger.Replayed
+				needsNoForce := item.Conflict == rules.NoConflict || after.State == ledger.Replayed
 				want := slices.Contains(refused, item.Id) && !needsNoForce
-				says := item.Conflict == conflictGuard
+				says := item.Conflict == rules.ConflictGuard
 				s.require(says == want, fmt.Sprint("that it says guard should be ", want), item)
 			}
 
@@ -327,14 +328,14 @@ func TestRandomLedgersSayWhatTheirReplaysWillDo(t *testing.T) {
 			for _, i := range single.random.Perm(len(listed)) {
 				now := single.listedAlone(listed[i])
 				made := single.replays(now, false)
-				s.require(made == (now.Conflict == noConflict), "a replay did not do as the item said", now)
-				if now.Conflict == conflictWritten {
+				s.require(made == (now.Conflict == rules.NoConflict), "a replay did not do as the item said", now)
+				if now.Conflict == rules.ConflictWritten {
 					s.require(single.replays(now, true), "force was refused", now)
 				}
 			}
 		})
 	}
-	for _, conflict := range []pb.StrandedConflict{noConflict, conflictWritten, conflictEarlier, conflictGuard} {
+	for _, conflict := range []pb.StrandedConflict{rules.NoConflict, rules.ConflictWritten, rules.ConflictEarlier, rules.ConflictGuard} {
 		if seen[conflict] == 0 {
 			t.Errorf("no item had the conflict %v", conflict)
 		}

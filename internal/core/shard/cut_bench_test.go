@@ -14,6 +14,8 @@ import (
 
 	"tidewell.dev/homeport/internal/codec"
 	"tidewell.dev/homeport/internal/core/raft/replica"
+	"tidewell.dev/homeport/internal/core/shard/cache"
+	"tidewell.dev/homeport/internal/core/shard/reads"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 	"tidewell.dev/homeport/internal/core/storage"
 	"tidewell.dev/homeport/internal/core/storage/compression"
@@ -97,7 +99,7 @@ func startNode(b *testing.B) *node {
 		Resolve: func(string) (machine.Peer, bool) { return at, true },
 		NewStateMachine: func(g *replica.Group) replica.StateMachine {
 			n.store = g.Store().Store()
-			n.shards = append(n.shards, New(m, g, unobserved{}, &compression.Library{}, &TenantMemory{}))
+			n.shards = append(n.shards, New(m, g, unobserved{}, &compression.Library{}, &cache.TenantMemory{}))
 			return n.shards[len(n.shards)-1]
 		},
 	})
@@ -121,7 +123,7 @@ func startNode(b *testing.B) *node {
 func (n *node) propose(shard int, c *shardpb.Command) {
 	c.UnixMs = 1_800_000_000_000 + n.world.Now().Milliseconds()
 	c.Delivery, n.shards[shard].delivery = n.shards[shard].delivery, nil
-	if err := n.shards[shard].group.Propose(codec.Encode(c)); err != nil {
+	if err := n.shards[shard].Group.Propose(codec.Encode(c)); err != nil {
 		n.b.Fatal(err)
 	}
 }
@@ -165,7 +167,7 @@ func (n *node) read() {
 	if n.random.IntN(50) == 0 {
 		request.Body = &pb.Request_List{List: &pb.ListRequest{Tenant: t.name, Limit: 20}}
 	}
-	if response, answer := n.shards[t.shard].Read(request); answer == Unfit {
+	if response, answer := n.shards[t.shard].Read(request); answer == reads.Unfit {
 		n.b.Fatal(response)
 	}
 }

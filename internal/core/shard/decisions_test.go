@@ -21,7 +21,7 @@ func TestAStrandedChangeOfHomeIsMadeAgain(t *testing.T) {
 		takeovers, _ := l.Read(&pb.Request{Body: &pb.Request_ListTakeovers{ListTakeovers: &pb.ListTakeoversRequest{}}})
 		got := fmt.Sprint(tenant.GetTenant().GetHome().Name(), " ", tenant.GetTenant().GetOwner().Name(), " ", takeovers.GetListTakeovers().GetItems()[0].UndoneSettingsOf)
 		if want := "west east [acme]"; got != want {
-			t.Errorf("in %s the home, the owner and the names are %q, want %q", l.region.Name(), got, want)
+			t.Errorf("in %s the home, the owner and the names are %q, want %q", l.Region.Name(), got, want)
 		}
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"tidewell.dev/homeport/internal/core/shard/keyspace"
+	"tidewell.dev/homeport/internal/core/shard/rules"
 	"tidewell.dev/homeport/internal/core/shard/schema"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 	pb "tidewell.dev/homeport/proto/homeportv1"
@@ -19,7 +20,7 @@ func (l *lone) condemn(name string, tenant keyspace.Identity) {
 }
 
 func (l *lone) rowOf(name string) *keyspace.Row {
-	_, t := l.tenants.Load().fetch(l.source(l.group.Store()).Keyspace(), name)
+	_, t := l.Tenants.Load().Fetch(l.source(l.Group.Store()).Keyspace(), name)
 	return t
 }
 
@@ -69,14 +70,14 @@ func TestAPurgeLeavesNothingUnderTheNameButTheDeletion(t *testing.T) {
 	for _, region := range []*lone{east, west} {
 		for table := range schema.OfTenants {
 			_, end := region.keys.OfTenant(table, "acme")
-			has := region.source(region.group.Store()).hasKeys(region.keys.Named(table, "acme"), end)
+			has := region.source(region.Group.Store()).HasKeys(region.keys.Named(table, "acme"), end)
 			kept := table == schema.Condemned || table == schema.Deletions || table == schema.Watches // until a tick
 			if has != kept {
-				t.Errorf("in %s, whether table %v has the tenant is %t", region.region.Name(), table, has)
+				t.Errorf("in %s, whether table %v has the tenant is %t", region.Region.Name(), table, has)
 			}
 		}
 		if open := region.State().StrandedOpen; open != 0 {
-			t.Errorf("%s counts %d open items", region.region.Name(), open)
+			t.Errorf("%s counts %d open items", region.Region.Name(), open)
 		}
 	}
 }
@@ -126,12 +127,12 @@ func TestAWriteStrandedApartFromItsCreationDoesNotEnterANamesake(t *testing.T) {
 	exchange(east, west)
 	west.createNewco(&shardpb.Create{Home: pb.West, Creation: 3})
 
-	s, visited := west.source(west.group.Store()), false
-	s.creationsOf("newco", func(creation *shardpb.Item) {
+	s, visited := west.source(west.Group.Store()), false
+	s.CreationsOf("newco", func(creation *shardpb.Item) {
 		visited = true
-		e := &shardpb.Entry{Tenant: "newco", Epoch: beganAt(creation), Seq: 1, Term: creation.Write.Term + 1}
+		e := &shardpb.Entry{Tenant: "newco", Epoch: rules.BeganAt(creation), Seq: 1, Term: creation.Write.Term + 1}
 		write := &shardpb.Item{Write: e, Origin: pb.West, StrandedBy: creation.StrandedBy}
-		if conflict := s.judgeTenant(write, s.WatchOf("newco"), west.rowOf("newco")); conflict != conflictTenant {
+		if conflict := s.JudgeTenant(write, s.WatchOf("newco"), west.rowOf("newco")); conflict != rules.ConflictTenant {
 			t.Errorf("its conflict is %v", conflict)
 		}
 	})

@@ -9,6 +9,8 @@ import (
 
 	"tidewell.dev/homeport/internal/codec"
 	"tidewell.dev/homeport/internal/core/raft/replica"
+	"tidewell.dev/homeport/internal/core/shard/apply"
+	"tidewell.dev/homeport/internal/core/shard/cache"
 	"tidewell.dev/homeport/internal/core/shard/keyspace"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 	"tidewell.dev/homeport/internal/limits"
@@ -18,7 +20,7 @@ import (
 
 // reload forgets all that a restart would. The Bloom filters let every key through until the world next runs.
 func (l *lone) reload() {
-	batch := l.group.Store().Batch()
+	batch := l.Group.Store().Batch()
 	if err := l.Settle(batch); err != nil {
 		l.t.Fatal(err)
 	}
@@ -101,7 +103,7 @@ func TestARestartsEntryIsTheSameInAnyBatch(t *testing.T) {
 	for _, e := range entries {
 		apart.apply(e)
 	}
-	batch := together.group.Store().Batch()
+	batch := together.Group.Store().Batch()
 	if err := together.Apply(batch, slices.Values(entries)); err != nil {
 		t.Fatal(err)
 	}
@@ -127,8 +129,8 @@ func TestAClaimThatACommitMakesFollowsTheInbox(t *testing.T) {
 func TestUndoingARetryDoesNotGoByTheBloomFilter(t *testing.T) {
 	east, _ := peerShards(t)
 	east.world.Run(time.Second)
-	east.inOneBatch(func(c *change) {
-		c.setKeptRetry("acme", "key", &keyspace.IdempotencyRecord{Fingerprint: 5, Seq: 1, Origin: pb.East})
+	east.inOneBatch(func(c *apply.Change) {
+		c.SetKeptRetry("acme", "key", &keyspace.IdempotencyRecord{Fingerprint: 5, Seq: 1, Origin: pb.East})
 		east.ProbeDropRetry(c, &shardpb.Entry{Tenant: "acme", IdempotencyKey: "key", Fingerprint: 5, Seq: 1})
 		if c.Get(c.KeptRetry("acme", "key", 5)) != nil {
 			t.Error("it is still kept, as it would not be on a replica that has just restarted")
@@ -137,9 +139,9 @@ func TestUndoingARetryDoesNotGoByTheBloomFilter(t *testing.T) {
 }
 
 // effectsOf returns what some work adds to the running checksum.
-func (l *lone) effectsOf(work func(*change)) (effects replica.Effects) {
-	l.inOneBatch(func(c *change) {
-		c.effects.reset()
+func (l *lone) effectsOf(work func(*apply.Change)) (effects replica.Effects) {
+	l.inOneBatch(func(c *apply.Change) {
+		c.Effects.Reset()
 		work(c)
 		effects = l.TakeEffects()
 	})
@@ -151,13 +153,13 @@ func TestTheChecksumOfAnUndoDoesNotGoByTheBloomFilter(t *testing.T) {
 		east, _ := peerShards(t)
 		east.world.Run(time.Second)
 		east.write("early")
-		age := uint64(generationAge.Milliseconds())
+		age := uint64(cache.GenerationAge.Milliseconds())
 		east.do(east.Tick(&shardpb.Tick{Term: east.ShardState().Term, ElapsedMs: age, RetentionMs: 1 << 40}))
 		east.write("late")
 		if restarted {
 			east.reload()
 		}
-		return east.effectsOf(func(c *change) { c.dropIdempotencyRecord("acme", "late") }).Checksum
+		return east.effectsOf(func(c *apply.Change) { c.DropIdempotencyRecord("acme", "late") }).Checksum
 	}
 	if steady, restarted := checksum(false), checksum(true); steady != restarted || steady == 0 {
 		t.Errorf("it added %x to the checksum, and after a restart %x", steady, restarted)
@@ -167,9 +169,9 @@ func TestTheChecksumOfAnUndoDoesNotGoByTheBloomFilter(t *testing.T) {
 func TestTheRunningChecksumHasTheRowsThatAnEntryChanged(t *testing.T) {
 	checksum := func(bytes int64) uint64 {
 		east, _ := peerShards(t)
-		return east.effectsOf(func(c *change) {
-			c.raiseLevel(release.Rolling)
-			c.edit("acme").Size.Bytes = bytes
+		return east.effectsOf(func(c *apply.Change) {
+			c.RaiseLevel(release.Rolling)
+			c.Edit("acme").Size.Bytes = bytes
 		}).Checksum
 	}
 	if checksum(1) == checksum(2) {

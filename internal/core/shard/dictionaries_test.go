@@ -6,7 +6,9 @@ import (
 	"testing"
 
 	"tidewell.dev/homeport/internal/codec"
+	"tidewell.dev/homeport/internal/core/shard/apply"
 	"tidewell.dev/homeport/internal/core/shard/keyspace"
+	"tidewell.dev/homeport/internal/core/shard/reads"
 	"tidewell.dev/homeport/internal/core/storage/compression"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
@@ -52,10 +54,10 @@ func TestALoosenedWriteIsKnownForTheCompressedOne(t *testing.T) {
 	east, _ := peerShards(t)
 	ops, documents := alikeOps()
 	east.do(commitOf(&pb.CommitRequest{Tenant: "acme", Ops: ops}))
-	east.look(func(r *reading) {
+	east.Look(func(r *reads.Reading) {
 		piece := []*pb.Op{{Key: "1", Value: keyspace.ParseRecord(r.Get(r.Record("acme", "1"))).Compressed}}
 		other := []*pb.Op{{Key: "1", Value: documents[2]}}
-		if !needsDictionary(piece) || !r.HasPuts("acme", ops, piece) || r.HasPuts("acme", other, piece) {
+		if !apply.NeedsDictionary(piece) || !r.HasPuts("acme", ops, piece) || r.HasPuts("acme", other, piece) {
 			t.Error("a record must be compressed, and be a piece of its own write alone")
 		}
 	})

@@ -13,10 +13,23 @@
 //   - An offset of the outbox is not reused within an incarnation. A stranded entry stays where it
 //     is, flagged, and crosses the link like any other.
 //
-// Each kind of entry is declared in a file of its own (kind.go). What needs no running shard is in the packages
-// beneath: schema declares the tables, keyspace encodes and reads them, ledger says what an item is, salvage finds
-// the writes that only an old or damaged replica has, and rebuild mends damaged values.
+// A replica runs in three places, and a Shard embeds one part for each:
 //
-// Commands apply on a worker, through the parts that the applier lists (apply.go).
-// Reads run on any goroutine, against the store and a published view.
+//	the loop     this package: proposes commands, commits batches, and says what upkeep is due
+//	one worker   apply.Worker: turns commands into changes of keys, one batch at a time
+//	any reader   reads.Replica: answers from the store and a published view
+//
+// All three use cache.Shared, and the last two judge by package rules. Imports run only in the order shard, reads, apply,
+// rules, cache. The fields of those parts are exported for each other. Code outside this folder uses a Shard's methods.
+//
+// A commit is compressed on any goroutine and proposed on the loop (commit.go). Once Raft has committed it, the worker
+// applies it to a batch. The loop then publishes the view that the store is about to have, commits the batch, publishes
+// that the store has reached the view, and answers the proposer (applied.go).
+//
+// What needs no running shard is in the packages beneath: schema declares the tables, keyspace encodes and reads them,
+// ledger says what an item is, salvage finds the writes that only an old or damaged replica has, and rebuild mends
+// damaged values.
+//
+// A topic has the same file name in each package: ledger*.go, damage*.go, rescue*.go and so on. What only finishes the
+// data of an earlier release is in earlier_releases.go.
 package shard

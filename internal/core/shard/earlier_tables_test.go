@@ -5,7 +5,10 @@ import (
 	"testing"
 
 	"tidewell.dev/homeport/internal/codec"
+	"tidewell.dev/homeport/internal/core/shard/apply"
 	"tidewell.dev/homeport/internal/core/shard/keyspace"
+	"tidewell.dev/homeport/internal/core/shard/reads"
+	"tidewell.dev/homeport/internal/core/shard/rules"
 	"tidewell.dev/homeport/internal/core/shard/schema"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 	"tidewell.dev/homeport/internal/core/storage/engine"
@@ -15,7 +18,7 @@ import (
 // ProposeAsSecondRelease replicates a command with the marks that release 0.2.0 gave it.
 func (s *Shard) ProposeAsSecondRelease(c *shardpb.Command) error {
 	c.AfterFirstRelease = true
-	c.StepTenants = StepTenants
+	c.StepTenants = apply.StepTenants
 	return s.replicate(c, nil, s.needOfCommand(c))
 }
 
@@ -26,13 +29,13 @@ func extension(theirs *shardpb.Histories) *shardpb.Command {
 func TestAShortHistoryTakesNoEpochsOfANamesake(t *testing.T) {
 	east, west := peerShards(t)
 	withALongHistory(east, west)
-	east.inOneBatch(func(c *change) { east.ProbeShortenHistory(c, "acme", 20) })
+	east.inOneBatch(func(c *apply.Change) { east.ProbeShortenHistory(c, "acme", 20) })
 	east.reload()
 	shownAfter := func(theirs *pb.Tenant) int {
 		east.do(extension(&shardpb.Histories{Tenants: []*pb.Tenant{theirs}}))
-		return len(east.source(east.group.Store()).history("acme"))
+		return len(east.source(east.Group.Store()).History("acme"))
 	}
-	whole := &pb.Tenant{Name: "acme", History: west.source(west.group.Store()).keptHistory("acme")}
+	whole := &pb.Tenant{Name: "acme", History: west.source(west.Group.Store()).KeptHistory("acme")}
 	namesake := whole.CloneVT()
 	for _, change := range namesake.History {
 		change.UnixMs++
@@ -40,7 +43,7 @@ func TestAShortHistoryTakesNoEpochsOfANamesake(t *testing.T) {
 	if shown := shownAfter(namesake); shown != 20 {
 		t.Errorf("after a namesake's history, East shows %d epochs", shown)
 	}
-	if shown := shownAfter(whole); shown != epochsShown {
+	if shown := shownAfter(whole); shown != rules.EpochsShown {
 		t.Errorf("after its own, East shows %d epochs", shown)
 	}
 }
@@ -49,14 +52,14 @@ func TestAShortHistoryTakesNoEpochsOfANamesake(t *testing.T) {
 func TestTheNoteOfAStrandedQuotasKeyThatAnEarlierReleaseLeftIsMended(t *testing.T) {
 	east, west := peerShards(t)
 	east.setQuota("key", 1000)
-	east.inOneBatch(func(c *change) {
-		c.deleteRange(c.Table(schema.IdempotencyRecords)) // as after some hours
-		c.batch.Commit()
+	east.inOneBatch(func(c *apply.Change) {
+		c.DeleteRange(c.Table(schema.IdempotencyRecords)) // as after some hours
+		c.Batch.Commit()
 	})
 	east.setQuota("key", 1000)
 	west.takeOver()
 	east.rejoin(west)
-	east.inOneBatch(func(c *change) {
+	east.inOneBatch(func(c *apply.Change) {
 		start, end := c.Table(schema.StrandedQuotaKeys)
 		var noted []byte
 		var term, serial uint64
@@ -65,7 +68,7 @@ func TestTheNoteOfAStrandedQuotasKeyThatAnEarlierReleaseLeftIsMended(t *testing.
 			keyspace.Uvarints(value, &term, &serial)
 			return false
 		})
-		c.set(noted, codec.AppendNumbers(nil, term, serial-1))
+		c.Set(noted, codec.AppendNumbers(nil, term, serial-1))
 	})
 	exchange(east, west)
 	right := west.sharedTables()
@@ -77,9 +80,9 @@ func TestTheNoteOfAStrandedQuotasKeyThatAnEarlierReleaseLeftIsMended(t *testing.
 	right.require(t, "in East", east.sharedTables())
 	right.require(t, "in West", west.sharedTables())
 
-	east.inOneBatch(func(c *change) {
-		c.deleteRange(c.Table(schema.StrandedQuotaKeys))
-		c.batch.Commit()
+	east.inOneBatch(func(c *apply.Change) {
+		c.DeleteRange(c.Table(schema.StrandedQuotaKeys))
+		c.Batch.Commit()
 	})
 	purged := east.sharedTables()
 	east.do(extension(ofWest))
@@ -91,7 +94,7 @@ func TestReplacingTheLastLostRecordCountsATenantsBytesAfresh(t *testing.T) {
 	east, _ := peerShards(t)
 	east.createNewco(&shardpb.Create{Creation: 1})
 	east.askNewco("", putOp("kept", "12"), putOp("lost", "123456"))
-	sum := engine.ChecksumOf(east.source(east.group.Store()).Get(east.keys.Record("newco", "lost")))
+	sum := engine.ChecksumOf(east.source(east.Group.Store()).Get(east.keys.Record("newco", "lost")))
 	command := commitOf(&pb.CommitRequest{Tenant: "newco", Ops: []*pb.Op{putOp("lost", "")}})
 	command.Lost, command.MayRecount = []*shardpb.LostRecord{{Size: sum.Size, Crc: sum.CRC}}, true
 	east.do(command)
@@ -105,7 +108,7 @@ func TestAnItemThatAnEarlierReleaseListedTwiceLeavesTheDigestsEqual(t *testing.T
 	east, west := peerShards(t)
 	east.rescueCommand(false, putOp("a", "1"))
 	east.deliverAll(west)
-	east.inOneBatch(func(c *change) {
+	east.inOneBatch(func(c *apply.Change) {
 		start, end := c.Table(schema.Namesakes)
 		var under keyspace.KeyHash
 		c.Scan(start, end, func(key, _ []byte) bool {
@@ -113,10 +116,10 @@ func TestAnItemThatAnEarlierReleaseListedTwiceLeavesTheDigestsEqual(t *testing.T
 			return false
 		})
 		east.ProbeListTwice(c, under)
-		c.batch.Commit()
+		c.Batch.Commit()
 	})
 	digestOf := func(l *lone) (digest string) {
-		l.look(func(r *reading) { digest = r.digest(false).GetDigest().Digest })
+		l.Look(func(r *reads.Reading) { digest = r.Digest(false).GetDigest().Digest })
 		return digest
 	}
 	if a, b := digestOf(east), digestOf(west); a == "" || a != b {

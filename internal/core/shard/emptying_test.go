@@ -6,7 +6,9 @@ import (
 	"testing"
 	"time"
 
+	"tidewell.dev/homeport/internal/core/shard/apply"
 	"tidewell.dev/homeport/internal/core/shard/ledger"
+	"tidewell.dev/homeport/internal/core/shard/reads"
 	"tidewell.dev/homeport/internal/core/shard/schema"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 	pb "tidewell.dev/homeport/proto/homeportv1"
@@ -22,7 +24,7 @@ func (l *lone) waitAndEmpty(hours int, delivered uint64) {
 
 // ledgerHolds reports whether the ledger's keys have either stranded document.
 func (l *lone) ledgerHolds() (holds bool) {
-	src := l.source(l.group.Store())
+	src := l.source(l.Group.Store())
 	for _, t := range []schema.Table{schema.Ledger, schema.ItemParts} {
 		start, end := src.Table(t)
 		src.Scan(start, end, func(_, value []byte) bool {
@@ -44,7 +46,7 @@ func TestClosedItemsGiveUpTheirDocumentsOnceNothingCanNeedThem(t *testing.T) {
 				}
 			}
 			east.put("a", `"secret"`)
-			east.putAll(1, func(int) (string, string) { return strings.Repeat("b", 2*largestWholeItem), "1" })
+			east.putAll(1, func(int) (string, string) { return strings.Repeat("b", 2*apply.LargestWholeItem), "1" })
 			west.takeOver()
 			east.rejoin(west)
 			items := west.ledger()
@@ -91,7 +93,7 @@ func TestADeleteWhoseItemWasEmptiedIsNotFiledAgain(t *testing.T) {
 	west.waitAndEmpty(25, east.ShardState().Inbox.End)
 	west.waitAndEmpty(25, east.ShardState().Inbox.End)
 	var deletes []*shardpb.Item
-	read := west.look(func(r *reading) { deletes, _ = r.lostDeletes([]*shardpb.Item{list}) })
+	read := west.Look(func(r *reads.Reading) { deletes, _ = r.LostDeletes([]*shardpb.Item{list}) })
 	if !read || !west.ledger()[0].Emptied || len(deletes) > 0 {
 		t.Fatalf("the ledger is %v, and would get %v", west.ledger(), deletes)
 	}

@@ -4,6 +4,8 @@ import (
 	"testing"
 
 	"tidewell.dev/homeport/internal/codec"
+	"tidewell.dev/homeport/internal/core/shard/apply"
+	"tidewell.dev/homeport/internal/core/shard/cache"
 	"tidewell.dev/homeport/internal/core/shard/keyspace"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 	pb "tidewell.dev/homeport/proto/homeportv1"
@@ -18,8 +20,8 @@ func FuzzStoredValue(f *testing.F) {
 		keyspace.ParseRow(b)
 		keyspace.ParseRun(1, b)
 		keyspace.ParseIdempotencyRecord(b)
-		(&bloomFilter{}).addKey(b, nil)
-		siftNamesakes(&bloomFilter{}, b, b)
+		(&cache.BloomFilter{}).AddKey(b, nil)
+		apply.SiftNamesakes(&cache.BloomFilter{}, b, b)
 	})
 }
 

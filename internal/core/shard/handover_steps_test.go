@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"tidewell.dev/homeport/internal/core/shard/apply"
 	"tidewell.dev/homeport/internal/core/shard/ownership"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 	pb "tidewell.dev/homeport/proto/homeportv1"
@@ -15,7 +16,7 @@ const manyTenants = 10
 
 // withManyTenants adds t0 to t9, of which East has the even ones, and makes a small step two tenants.
 func withManyTenants(east, west *lone) {
-	east.StepTenants, west.StepTenants = 2*smallStepsInOne, 2*smallStepsInOne
+	east.StepTenants, west.StepTenants = 2*apply.SmallStepsInOne, 2*apply.SmallStepsInOne
 	for i := range manyTenants {
 		create := &shardpb.Create{Tenant: fmt.Sprint("t", i), Home: pb.East + pb.Region(i%2)}
 		east.do(&shardpb.Command{Body: &shardpb.Command_Create{Create: create}})
@@ -43,8 +44,8 @@ func (l *lone) finishHandovers() {
 
 func (l *lone) epochs() map[string]uint64 {
 	epochs := map[string]uint64{}
-	l.inOneBatch(func(c *change) {
-		for _, t := range c.allTenants() {
+	l.inOneBatch(func(c *apply.Change) {
+		for _, t := range c.AllTenants() {
 			epochs[t.Name] = t.Epoch
 		}
 	})

@@ -5,6 +5,7 @@ import (
 
 	"tidewell.dev/homeport/internal/core/shard/keyspace"
 	"tidewell.dev/homeport/internal/core/shard/ledger"
+	"tidewell.dev/homeport/internal/core/shard/rules"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
@@ -30,9 +31,9 @@ func TestASalvagedWriteSaysWhichTenantItWasMadeIn(t *testing.T) {
 
 func (l *lone) wantAnItemOfAcme() {
 	name, _, _ := ledger.ParseID(l.ledger()[0].Id)
-	item := l.source(l.group.Store()).itemsNamed([][]byte{name})[0]
+	item := l.source(l.Group.Store()).ItemsNamed([][]byte{name})[0]
 	if to := ledger.WrittenTo(item); !to.Known() || to != l.rowOf("acme").Identity() {
-		l.t.Errorf("%s says that it was made in %v", l.region.Name(), to)
+		l.t.Errorf("%s says that it was made in %v", l.Region.Name(), to)
 	}
 }
 
@@ -44,17 +45,17 @@ func unidentifiedWrite(tenant string, epoch uint64) *shardpb.Item {
 func TestAnUnidentifiedWriteIsNoCleanReplayUnderANameThatHadADeletion(t *testing.T) {
 	east, _ := peerShards(t)
 	east.condemn("acme", keyspace.Identity{FirstHome: pb.West, Creation: 7})
-	s, acme := east.source(east.group.Store()), east.rowOf("acme")
-	if s.judgeTenant(unidentifiedWrite("acme", acme.Epoch), s.WatchOf("acme"), acme) != noConflict {
+	s, acme := east.source(east.Group.Store()), east.rowOf("acme")
+	if s.JudgeTenant(unidentifiedWrite("acme", acme.Epoch), s.WatchOf("acme"), acme) != rules.NoConflict {
 		t.Error("a write under the present tenant's own epoch needs force")
 	}
 	revived := acme.Epoch + 2
-	conflict := s.judgeTenant(unidentifiedWrite("acme", revived), s.WatchOf("acme"), acme)
-	if conflict != conflictTenant {
+	conflict := s.JudgeTenant(unidentifiedWrite("acme", revived), s.WatchOf("acme"), acme)
+	if conflict != rules.ConflictTenant {
 		t.Errorf("its conflict is %v", conflict)
 	}
-	s.beforeThirdRelease = true
-	if s.judgeTenant(unidentifiedWrite("acme", revived), s.WatchOf("acme"), acme) != noConflict {
+	s.BeforeThirdRelease = true
+	if s.JudgeTenant(unidentifiedWrite("acme", revived), s.WatchOf("acme"), acme) != rules.NoConflict {
 		t.Error("a replay that release 0.2.0 made is now refused")
 	}
 }
@@ -70,16 +71,16 @@ func TestADeletionSparesAnUnidentifiedWriteThatMayBeOfAnEarlierTenant(t *testing
 	west.condemn("newco", west.rowOf("newco").Identity())
 
 	tombstone := west.rowOf("newco")
-	doomed := west.source(west.group.Store()).doomedUnder("newco", tombstone)
+	doomed := west.source(west.Group.Store()).DoomedUnder("newco", tombstone)
 	if doomed(unidentifiedWrite("newco", earlier)) {
 		t.Error("a write from before the deleted tenant goes with it")
 	}
 	if !doomed(unidentifiedWrite("newco", tombstone.Epoch)) {
 		t.Error("a write under the deleted tenant's epoch stays")
 	}
-	old := west.source(west.group.Store())
-	old.beforeThirdRelease = true
-	if !old.doomedUnder("newco", tombstone)(unidentifiedWrite("newco", earlier)) {
+	old := west.source(west.Group.Store())
+	old.BeforeThirdRelease = true
+	if !old.DoomedUnder("newco", tombstone)(unidentifiedWrite("newco", earlier)) {
 		t.Error("a write that release 0.2.0 erased now stays")
 	}
 }
@@ -95,7 +96,7 @@ func TestALateOrderDeletesATenantThatHasBeenUndoneAndMadeAgain(t *testing.T) {
 	west.do(&shardpb.Command{Body: &shardpb.Command_Create{Create: again}})
 	west.do(&shardpb.Command{Body: &shardpb.Command_Condemn{Condemn: order}})
 	row := west.rowOf("newco")
-	if !west.source(west.group.Store()).isCondemned("newco", row.Identity(), row.OriginalEpoch()) {
+	if !west.source(west.Group.Store()).IsCondemned("newco", row.Identity(), row.OriginalEpoch()) {
 		t.Errorf("the tenant is %+v", row)
 	}
 	exchange(east, west) // Only its owner deletes it.

@@ -28,7 +28,7 @@ func (l *lone) bumpEpochs(count uint64) {
 }
 
 func (l *lone) epochOfNewco() uint64 {
-	return keyspace.ParseRow(l.source(l.group.Store()).Get(l.keys.Named(schema.Tenants, "newco"))).Epoch
+	return keyspace.ParseRow(l.source(l.Group.Store()).Get(l.keys.Named(schema.Tenants, "newco"))).Epoch
 }
 
 // West may have raised the tenant past the import, and forgotten that. It then does so again, after the epoch bump.
@@ -51,7 +51,7 @@ func TestATakeoverPassesAnImportAndAnEpochBumpTogether(t *testing.T) {
 	east.rejoin(west)
 	west.bumpEpochs(1)
 	east.bumpEpochs(1)
-	east.do(&shardpb.Command{Body: &shardpb.Command_Takeover{Takeover: &shardpb.Takeover{Term: uint64(ownership.TermOf(3, east.region))}}})
+	east.do(&shardpb.Command{Body: &shardpb.Command_Takeover{Takeover: &shardpb.Takeover{Term: uint64(ownership.TermOf(3, east.Region))}}})
 	if earlier, later := west.epochOfNewco(), east.epochOfNewco(); later <= earlier {
 		t.Fatalf("the tenant had epoch %d, and after the takeover it has %d", earlier, later)
 	}

@@ -6,6 +6,7 @@ import (
 
 	"tidewell.dev/homeport/internal/core/shard/ledger"
 	"tidewell.dev/homeport/internal/core/shard/ownership"
+	"tidewell.dev/homeport/internal/core/shard/rules"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
@@ -236,8 +237,8 @@ func TestAnItemWithNoEpochIsNotOrderedByThatOfItsFiling(t *testing.T) {
 		"a lost delete, and a put in the other log":                                  {lostDelete, placed(pb.West, 8, 60, 2), false},
 		"a lost delete, and a put stranded after the loss":                           {lostDelete, stranded(9, 3, 99), false},
 	} {
-		if comesNoLater(c.first, c.second) != c.known || comesNoLater(c.second, c.first) {
-			t.Errorf("%s: the first may be overwritten: %v, and the second: %v", name, comesNoLater(c.first, c.second), comesNoLater(c.second, c.first))
+		if rules.ComesNoLater(c.first, c.second) != c.known || rules.ComesNoLater(c.second, c.first) {
+			t.Errorf("%s: the first may be overwritten: %v, and the second: %v", name, rules.ComesNoLater(c.first, c.second), rules.ComesNoLater(c.second, c.first))
 		}
 	}
 }

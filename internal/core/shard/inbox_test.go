@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"tidewell.dev/homeport/internal/core/raft/replica"
+	"tidewell.dev/homeport/internal/core/shard/cache"
 	"tidewell.dev/homeport/internal/core/shard/ledger"
 	"tidewell.dev/homeport/internal/core/shard/ownership"
 	"tidewell.dev/homeport/internal/core/shard/rebuild"
@@ -48,7 +49,7 @@ func startLoneAt(t testing.TB, region pb.Region, memoryBytes int64, level releas
 		FS: l.disk, Rebuild: rebuild.FromProposals, Dir: "data", Cluster: "test", MemoryBytes: memoryBytes,
 		Resolve: func(string) (machine.Peer, bool) { return at, true },
 		NewStateMachine: func(g *replica.Group) replica.StateMachine {
-			l.Shard = New(m, g, unobserved{}, &compression.Library{}, &TenantMemory{})
+			l.Shard = New(m, g, unobserved{}, &compression.Library{}, &cache.TenantMemory{})
 			l.TrialBytes = 16 << 20
 			l.ClusterLevel = func() release.Level { return level }
 			return l.Shard
@@ -92,7 +93,7 @@ func (l *lone) receive(b *shardpb.Batch) *pb.Error {
 func (l *lone) takeOver() { l.takeOverIn(2) }
 
 func (l *lone) takeOverIn(term uint64) {
-	l.do(&shardpb.Command{Body: &shardpb.Command_Takeover{Takeover: &shardpb.Takeover{Term: uint64(ownership.TermOf(term, l.region))}}})
+	l.do(&shardpb.Command{Body: &shardpb.Command_Takeover{Takeover: &shardpb.Takeover{Term: uint64(ownership.TermOf(term, l.Region))}}})
 }
 
 // peerShards returns shards that both know of a tenant that East owns.
@@ -169,7 +170,7 @@ func TestIdempotencyKeysAreKeptWhileARegionIsDeposed(t *testing.T) {
 func TestAListOfAStateThatNoItemHasReadsNoItem(t *testing.T) {
 	l := startLone(t, pb.East, loneMemoryBytes)
 	// Any scan of the ledger meets this, and stops the node.
-	damage := l.group.Store().Batch()
+	damage := l.Group.Store().Batch()
 	damage.Set(l.keys.Item([]byte("acme")), []byte{0xff})
 	damage.Commit()
 	for _, state := range []pb.StrandedState{ledger.Open, ledger.Replayed, ledger.Discarded, ledger.Superseded} {

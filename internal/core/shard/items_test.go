@@ -32,7 +32,7 @@ func (l *lone) weigh(request *pb.ResolveRequest) (read, written int) {
 		if e := r.Response.GetError(); e != nil {
 			l.t.Fatal(e)
 		}
-		read, written, done = r.ReadBytes, l.group.Store().Unsealed(), true
+		read, written, done = r.ReadBytes, l.Group.Store().Unsealed(), true
 	})
 	l.world.RunUntil(time.Second, func() bool { return done })
 	return read, written
@@ -62,7 +62,7 @@ func TestResolvingALargeItemReadsItOnceAndWritesLittle(t *testing.T) {
 			}
 			east.checkpoint()
 			west.deliver(east, west.ShardState().Outbox.End)
-			if written := east.group.Store().Unsealed(); written > little {
+			if written := east.Group.Store().Unsealed(); written > little {
 				t.Errorf("the other region wrote %d KiB", written>>10)
 			}
 			if kept := east.get("0") != ""; kept != c.discard || east.ledger()[0].State == ledger.Open {

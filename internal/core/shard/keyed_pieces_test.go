@@ -4,7 +4,11 @@ import (
 	"testing"
 
 	"tidewell.dev/homeport/internal/core/raft/replica"
+	"tidewell.dev/homeport/internal/core/shard/apply"
+	"tidewell.dev/homeport/internal/core/shard/cache"
 	"tidewell.dev/homeport/internal/core/shard/keyspace"
+	"tidewell.dev/homeport/internal/core/shard/reads"
+	"tidewell.dev/homeport/internal/core/shard/rules"
 	"tidewell.dev/homeport/internal/core/shard/salvage"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 	pb "tidewell.dev/homeport/proto/homeportv1"
@@ -22,7 +26,7 @@ func piecesFromADisk(t *testing.T) (request *pb.CommitRequest, pieces []*shardpb
 	lost.do(commitOf(request))
 	lost.age(lost.ShardState().Outbox.End)
 	old := replica.OldKeys{Unindexed: func() bool { return false }}
-	a := salvage.NewAudit(*lost.source(lost.group.Store()).Keyspace(), everyKind{}, old, group, func(_ uint64, write []byte) {
+	a := salvage.NewAudit(*lost.source(lost.Group.Store()).Keyspace(), apply.EveryKind{}, old, group, func(_ uint64, write []byte) {
 		if item := (&shardpb.Item{}); item.UnmarshalVT(write) == nil && item.Known == nil {
 			pieces = append(pieces, item)
 		}
@@ -44,7 +48,7 @@ func TestARetryIsMatchedWithPiecesThatHaveNoWhole(t *testing.T) {
 			t.Fatalf("with %d pieces forced, the retry was answered %v", forced, e)
 		}
 		east.resolve(&pb.ResolveRequest{Id: east.ledger()[1].Id, Force: true})
-		for range 2 * liveGenerations {
+		for range 2 * cache.LiveGenerations {
 			east.waitAndEmpty(1, east.ShardState().Outbox.End)
 		}
 		if e := east.do(commitOf(request)).GetError(); e != nil {
@@ -102,9 +106,9 @@ func TestAWriteThatASalvageMakesUpIsGivenItsKey(t *testing.T) {
 	east.write("key")
 	offset := east.ShardState().Outbox.End
 	east.age(offset)
-	east.look(func(r *reading) {
-		madeUp := keyspace.LooseEntry(r.lostEntries(pb.East, offset, offset, func(func([]byte) bool) {})[0])
-		if h, _ := keyOfPiece(madeUp); !madeUp.Incomplete || h != keyspace.HashKey("acme", "key") {
+	east.Look(func(r *reads.Reading) {
+		madeUp := keyspace.LooseEntry(r.LostEntries(pb.East, offset, offset, func(func([]byte) bool) {})[0])
+		if h, _ := rules.KeyOfPiece(madeUp); !madeUp.Incomplete || h != keyspace.HashKey("acme", "key") {
 			t.Fatalf("the salvage made up %v", madeUp)
 		}
 	})

@@ -11,8 +11,11 @@ import (
 
 	"tidewell.dev/homeport/internal/codec"
 	"tidewell.dev/homeport/internal/core/raft/replica"
+	"tidewell.dev/homeport/internal/core/shard/apply"
+	"tidewell.dev/homeport/internal/core/shard/cache"
 	"tidewell.dev/homeport/internal/core/shard/keyspace"
 	"tidewell.dev/homeport/internal/core/shard/ownership"
+	"tidewell.dev/homeport/internal/core/shard/rules"
 	"tidewell.dev/homeport/internal/core/shard/salvage"
 	"tidewell.dev/homeport/internal/core/shard/schema"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
@@ -21,14 +24,14 @@ import (
 
 func TestEveryKindIsDeclared(t *testing.T) {
 	for number, name := range shardpb.Kind_name {
-		if _, err := findKind(shardpb.Kind(number)); err != nil {
+		if _, err := apply.FindKind(shardpb.Kind(number)); err != nil {
 			t.Errorf("kind.go does not list %s", name)
 		}
 	}
 }
 
 func TestAnUnknownKindIsNeverSkipped(t *testing.T) {
-	unknown := &shardpb.Entry{Kind: shardpb.Kind(len(kinds)), Tenant: "acme"}
+	unknown := &shardpb.Entry{Kind: shardpb.Kind(len(apply.Kinds)), Tenant: "acme"}
 	for name, e := range map[string]*shardpb.Entry{
 		"an entry":   unknown,
 		"a setting":  {Kind: shardpb.Kind_KIND_MOVE, Settings: []*shardpb.Setting{{Kind: unknown.Kind}}},
@@ -57,10 +60,10 @@ func TestAReplicaThatAloneHasAnUnknownKindIsNotGivenUp(t *testing.T) {
 	east, _ := peerShards(t)
 	group, own := east.ShardState().CloneVT(), east.ShardState().CloneVT()
 	own.Outbox.End++
-	batch := east.group.Store().Batch()
-	batch.Set(east.keys.Log(pb.East).Key(own.Outbox.End), runOf(&shardpb.Entry{Kind: shardpb.Kind(len(kinds))}))
+	batch := east.Group.Store().Batch()
+	batch.Set(east.keys.Log(pb.East).Key(own.Outbox.End), runOf(&shardpb.Entry{Kind: shardpb.Kind(len(apply.Kinds))}))
 	old := replica.OldKeys{Unindexed: func() bool { return false }}
-	a := salvage.NewAudit(*east.source(batch).Keyspace(), everyKind{}, old, group, func(uint64, []byte) {})
+	a := salvage.NewAudit(*east.source(batch).Keyspace(), apply.EveryKind{}, old, group, func(uint64, []byte) {})
 	if err := a.OfLive(own); !errors.Is(err, keyspace.ErrUnknownKind) {
 		t.Fatalf("the audit ended with %v", err)
 	}
@@ -136,7 +139,7 @@ var kindStories = []kindStory{
 		east.finishHandovers()
 	}},
 	{name: "bumps", kind: shardpb.Kind_KIND_RAISE, prepare: withALongHistory, append: func(east *lone) {
-		for count := range uint64(2 * epochsKept) {
+		for count := range uint64(2 * apply.EpochsKept) {
 			east.bumpEpochs(count + 1)
 		}
 	}},
@@ -157,9 +160,9 @@ var kindStories = []kindStory{
 	}},
 	{name: "a quota whose key is used again", kind: shardpb.Kind_KIND_QUOTA, append: func(east *lone) {
 		east.setQuota("key", 1000)
-		east.inOneBatch(func(c *change) {
-			c.deleteRange(c.Table(schema.IdempotencyRecords)) // as after some hours
-			c.batch.Commit()
+		east.inOneBatch(func(c *apply.Change) {
+			c.DeleteRange(c.Table(schema.IdempotencyRecords)) // as after some hours
+			c.Batch.Commit()
 		})
 		east.setQuota("key", 1000)
 	}},
@@ -171,7 +174,7 @@ var kindStories = []kindStory{
 		name: "an expiry", kind: shardpb.Kind_KIND_EXPIRY,
 		prepare: func(east, _ *lone) { east.write("old") },
 		append: func(east *lone) {
-			for range liveGenerations + 1 {
+			for range cache.LiveGenerations + 1 {
 				east.waitAndEmpty(1, 0)
 			}
 		},
@@ -210,7 +213,7 @@ var kindStories = []kindStory{
 }
 
 func (l *lone) moveAcme(to pb.Region) {
-	order := l.ShardState().Outbox.End<<2 | uint64(l.region)
+	order := l.ShardState().Outbox.End<<2 | uint64(l.Region)
 	move := &shardpb.Move{Order: order, To: to, Tenants: []string{"acme"}, DecidesHomes: true}
 	if e := l.do(&shardpb.Command{Body: &shardpb.Command_Move{Move: move}}).GetError(); e != nil {
 		l.t.Fatal(e)
@@ -218,8 +221,8 @@ func (l *lone) moveAcme(to pb.Region) {
 }
 
 // inOneBatch changes nothing unless do commits the batch.
-func (l *lone) inOneBatch(do func(c *change)) {
-	c := l.change(l.group.Store().Batch())
+func (l *lone) inOneBatch(do func(c *apply.Change)) {
+	c := l.BeginChange(l.Group.Store().Batch())
 	do(c)
 	if c.Err != nil {
 		l.t.Fatal(c.Err)
@@ -227,7 +230,7 @@ func (l *lone) inOneBatch(do func(c *change)) {
 }
 
 func (l *lone) apply(e replica.Entry) {
-	batch := l.group.Store().Batch()
+	batch := l.Group.Store().Batch()
 	if err := l.Apply(batch, slices.Values([]replica.Entry{e})); err != nil {
 		l.t.Fatal(err)
 	}
@@ -236,9 +239,9 @@ func (l *lone) apply(e replica.Entry) {
 
 // appendBare is for the kinds whose commands change tables before they append the entry.
 func (l *lone) appendBare(kind shardpb.Kind) {
-	l.inOneBatch(func(c *change) {
+	l.inOneBatch(func(c *apply.Change) {
 		l.ProbeAppend(c, &shardpb.Entry{Kind: kind})
-		l.Applied(c.batch)
+		l.Applied(c.Batch)
 	})
 }
 
@@ -261,7 +264,7 @@ func withOpenItems(east, west *lone) {
 }
 
 func withALongHistory(east, west *lone) {
-	for range epochsKept {
+	for range apply.EpochsKept {
 		east.moveAcme(pb.West)
 		exchange(east, west)
 		west.moveAcme(pb.East)
@@ -272,10 +275,10 @@ func withALongHistory(east, west *lone) {
 // contents has tables' keys and values, by name.
 type contents map[string]string
 
-func (s *source) contentsOf(tables []schema.Table) contents {
+func contentsIn(s *rules.Source, tables []schema.Table) contents {
 	all := contents{}
 	for _, t := range tables {
-		s.scanShared(0, t, func(key, value []byte) bool {
+		s.ScanShared(0, t, func(key, value []byte) bool {
 			if len(value) > 0 || t != schema.Watches { // A tick drops an empty watch.
 				all[fmt.Sprintf("%v %q", t, key)] = fmt.Sprintf("%q", value)
 			}
@@ -297,7 +300,7 @@ func (want contents) require(t testing.TB, when string, got contents) {
 }
 
 func (l *lone) contentsOf(tables []schema.Table) contents {
-	return l.source(l.group.Store()).contentsOf(tables)
+	return contentsIn(l.source(l.Group.Store()), tables)
 }
 
 func (l *lone) sharedTables() contents {
@@ -331,9 +334,9 @@ func TestEveryKindIsRetractedWithoutATrace(t *testing.T) {
 		stranding := &ownership.Stranding{First: east.ShardState().Outbox.End + 1}
 		story.append(east)
 		var retracted []shardpb.Kind
-		east.inOneBatch(func(c *change) {
+		east.inOneBatch(func(c *apply.Change) {
 			retracted = east.ProbeRetract(c, stranding)
-			if after := c.contentsOf(restored); !story.lasts {
+			if after := contentsIn(&c.Source, restored); !story.lasts {
 				before.require(t, "after the retraction", after)
 			} else if maps.Equal(before, after) {
 				t.Error("its effect has not lasted")
@@ -371,7 +374,7 @@ func TestEveryKindLeavesTheRegionsWithTheSameTables(t *testing.T) {
 				finishPurges(east, west)
 				west.sharedTables().require(t, "in East", east.sharedTables())
 				for table := schema.First; table <= schema.Last; table++ {
-					if !table.Declared() && east.source(east.group.Store()).hasKeys(east.keys.Table(table)) {
+					if !table.Declared() && east.source(east.Group.Store()).HasKeys(east.keys.Table(table)) {
 						t.Errorf("table %q has keys, and is not declared", byte(table))
 					}
 				}

@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"testing"
 
+	"tidewell.dev/homeport/internal/core/shard/rules"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 	"tidewell.dev/homeport/internal/limits"
 	pb "tidewell.dev/homeport/proto/homeportv1"
@@ -35,15 +36,15 @@ func TestAStrandedCommitCrossesTheLinkWithoutMoreDocumentsThanTheLedgerShows(t *
 				}
 			} else {
 				east.beginSalvage(west)
-				salvage, _ := east.ReadSalvage(east.region, offset, nil, nil)
+				salvage, _ := east.ReadSalvage(east.Region, offset, nil, nil)
 				sent = salvage.SizeVT()
 				east.salvageTo(west)
 			}
-			if item := west.ledger()[0]; sent > 4<<10 || item.Conflict != noConflict || !item.BeforeOmitted || item.BeforeUnknown {
+			if item := west.ledger()[0]; sent > 4<<10 || item.Conflict != rules.NoConflict || !item.BeforeOmitted || item.BeforeUnknown {
 				t.Fatalf("%d bytes were sent. The conflict is %v, and what it overwrote is omitted: %v, unknown: %v", sent, item.Conflict, item.BeforeOmitted, item.BeforeUnknown)
 			}
 			west.put("0", "1")
-			bothSay(t, west, west, conflictWritten)
+			bothSay(t, west, west, rules.ConflictWritten)
 		})
 	}
 }

@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"testing"
 
+	"tidewell.dev/homeport/internal/core/shard/apply"
+	"tidewell.dev/homeport/internal/core/shard/cache"
 	"tidewell.dev/homeport/internal/core/shard/keyspace"
 	"tidewell.dev/homeport/internal/core/shard/ledger"
 	"tidewell.dev/homeport/internal/core/shard/schema"
@@ -28,8 +30,8 @@ func (l *lone) setItemAside() *shardpb.Restore { return l.setItemAsideAt(0) }
 func (l *lone) setItemAsideAt(i int) *shardpb.Restore {
 	listed, _ := l.Read(&pb.Request{Body: &pb.Request_ListStranded{ListStranded: &pb.ListStrandedRequest{Kind: pb.KindAny}}})
 	name, _, _ := ledger.ParseID(listed.GetListStranded().GetItems()[i].Id)
-	key, value := l.keys.Portable(l.keys.Item(name)), bytes.Clone(l.source(l.group.Store()).Get(l.keys.Item(name)))
-	l.do(&shardpb.Command{Body: &shardpb.Command_SetAside{SetAside: &shardpb.SetAside{Items: []*shardpb.LostValue{lostValue(key, engine.ChecksumOf(value))}}}})
+	key, value := l.keys.Portable(l.keys.Item(name)), bytes.Clone(l.source(l.Group.Store()).Get(l.keys.Item(name)))
+	l.do(&shardpb.Command{Body: &shardpb.Command_SetAside{SetAside: &shardpb.SetAside{Items: []*shardpb.LostValue{apply.LostValue(key, engine.ChecksumOf(value))}}}})
 	return &shardpb.Restore{Keys: [][]byte{key}, Values: [][]byte{value}}
 }
 
@@ -41,7 +43,7 @@ func TestAnItemThatWasSetAsideIsGivenWhatWasDecidedMeanwhile(t *testing.T) {
 	east.restore(&shardpb.Restore{NoneLeftOf: east.State().Snapshot}) // from a pass that began before
 	east.restore(found)
 	item := &shardpb.Item{}
-	east.source(east.group.Store()).Load(east.keys.Local(found.Keys[0]), item)
+	east.source(east.Group.Store()).Load(east.keys.Local(found.Keys[0]), item)
 	if state := east.State(); item.State != ledger.Discarded || state.StrandedOpen != 0 || state.ItemsSetAside || state.MayHaveStandIns {
 		t.Fatalf("East's item is %v, and its state is %v", item.State, state)
 	}
@@ -55,9 +57,9 @@ func TestAWriteIsNotMadeTwiceThoughItsRetryCameWhileItsItemWasSetAside(t *testin
 		t.Fatalf("the replay of an item that is set aside was answered with %v", got)
 	}
 	seq := west.write("k")
-	for range 2 * liveGenerations {
+	for range 2 * cache.LiveGenerations {
 		west.deliver(east, west.ShardState().Outbox.End)
-		west.do(west.Tick(&shardpb.Tick{Term: west.ShardState().Term, ElapsedMs: uint64(generationAge.Milliseconds()), Delivered: west.ShardState().Outbox.End}))
+		west.do(west.Tick(&shardpb.Tick{Term: west.ShardState().Term, ElapsedMs: uint64(cache.GenerationAge.Milliseconds()), Delivered: west.ShardState().Outbox.End}))
 	}
 	west.restore(found)
 	if got := west.do(replay).GetResolved().GetState(); got != ledger.Superseded || west.write("next") != seq+1 {
@@ -99,7 +101,7 @@ func TestATenantIsCreatedAboveTheEpochOfACreationThatIsSetAside(t *testing.T) {
 	east.rejoin(west)
 	west.setItemAside()
 	west.do(&shardpb.Command{Body: &shardpb.Command_Create{Create: &shardpb.Create{Tenant: "newco", Home: pb.East}}})
-	if epoch := keyspace.ParseRow(west.source(west.group.Store()).Get(west.keys.Named(schema.Tenants, "newco"))).Epoch; epoch <= imported {
+	if epoch := keyspace.ParseRow(west.source(west.Group.Store()).Get(west.keys.Named(schema.Tenants, "newco"))).Epoch; epoch <= imported {
 		t.Fatalf("the new tenant has epoch %d", epoch)
 	}
 }

@@ -6,8 +6,11 @@ import (
 	"strings"
 	"testing"
 
+	"tidewell.dev/homeport/internal/core/shard/apply"
+	"tidewell.dev/homeport/internal/core/shard/cache"
 	"tidewell.dev/homeport/internal/core/shard/keyspace"
 	"tidewell.dev/homeport/internal/core/shard/ledger"
+	"tidewell.dev/homeport/internal/core/shard/rules"
 	"tidewell.dev/homeport/internal/core/shard/schema"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 	pb "tidewell.dev/homeport/proto/homeportv1"
@@ -54,7 +57,7 @@ func eitherWay(t *testing.T, story func(t *testing.T, east, west *lone, loseItem
 }
 
 func (l *lone) createNewco(create *shardpb.Create) {
-	create.Tenant, create.Home = "newco", l.region
+	create.Tenant, create.Home = "newco", l.Region
 	l.do(&shardpb.Command{Body: &shardpb.Command_Create{Create: create}})
 }
 
@@ -68,9 +71,9 @@ func strandNewco(east, west *lone) *pb.StrandedWrite {
 }
 
 func (l *lone) forgetKeys(peer *lone) {
-	for range 2 * liveGenerations {
+	for range 2 * cache.LiveGenerations {
 		l.deliver(peer, l.ShardState().Outbox.End)
-		l.do(l.Tick(&shardpb.Tick{Term: l.ShardState().Term, ElapsedMs: uint64(generationAge.Milliseconds()), RetentionMs: 1 << 40, Delivered: l.ShardState().Outbox.End}))
+		l.do(l.Tick(&shardpb.Tick{Term: l.ShardState().Term, ElapsedMs: uint64(cache.GenerationAge.Milliseconds()), RetentionMs: 1 << 40, Delivered: l.ShardState().Outbox.End}))
 	}
 }
 
@@ -91,7 +94,7 @@ func (m missing) wantTheSameLedgers() {
 
 func (l *lone) storedLedger() string {
 	var all bytes.Buffer
-	src := l.source(l.group.Store())
+	src := l.source(l.Group.Store())
 	for _, t := range []schema.Table{schema.Lacking, schema.Ledger, schema.ItemParts} {
 		start, end := src.Table(t)
 		src.Scan(start, end, func(key, value []byte) bool {
@@ -114,7 +117,7 @@ func TestAnothersTenantHasNoPartInAWriteWhoseCreationAReseedWentWithout(t *testi
 	if shown.GetError().GetCode() != pb.Code_CODE_UNAVAILABLE {
 		t.Errorf("the new tenant was shown %v", shown)
 	}
-	if conflict := east.ledger()[0].Conflict; conflict != conflictUnknown {
+	if conflict := east.ledger()[0].Conflict; conflict != rules.ConflictUnknown {
 		t.Errorf("an admin is shown the conflict %v", conflict)
 	}
 	discard := resolveCommand(&pb.ResolveRequest{Id: write.Id, Discard: true})
@@ -133,7 +136,7 @@ func TestATenantIsCreatedAboveTheEpochOfACreationThatAReseedWentWithout(t *testi
 	east.rejoin(west)
 	reseededWithout(schema.Ledger, east, west)
 	east.createNewco(&shardpb.Create{})
-	if epoch := keyspace.ParseRow(east.source(east.group.Store()).Get(east.keys.Named(schema.Tenants, "newco"))).Epoch; epoch <= imported {
+	if epoch := keyspace.ParseRow(east.source(east.Group.Store()).Get(east.keys.Named(schema.Tenants, "newco"))).Epoch; epoch <= imported {
 		t.Fatalf("the new tenant has epoch %d", epoch)
 	}
 }
@@ -201,8 +204,8 @@ func TestAWriteIsNotMadeTwiceThoughItsRetryCameWhileAReseedLackedItsItem(t *test
 func TestAWriteIsNotTakenForMadeWhileTheOtherUseOfItsKeyIsMissing(t *testing.T) {
 	eitherWay(t, func(t *testing.T, east, west *lone, loseItem func() missing) {
 		east.write("k")
-		for range 2 * liveGenerations {
-			east.do(east.Tick(&shardpb.Tick{Term: east.ShardState().Term, ElapsedMs: uint64(generationAge.Milliseconds()), RetentionMs: 1 << 40}))
+		for range 2 * cache.LiveGenerations {
+			east.do(east.Tick(&shardpb.Tick{Term: east.ShardState().Term, ElapsedMs: uint64(cache.GenerationAge.Milliseconds()), RetentionMs: 1 << 40}))
 		}
 		east.write("k")
 		west.takeOver()
@@ -226,7 +229,7 @@ func TestAWriteIsNotTakenForMadeWhileTheOtherUseOfItsKeyIsMissing(t *testing.T) 
 // discardedSecret has West discard a stranded write. A large one has its documents apart.
 func discardedSecret(east, west *lone, large bool) {
 	if large {
-		east.putAll(1, func(int) (string, string) { return strings.Repeat("b", 2*largestWholeItem), "1" })
+		east.putAll(1, func(int) (string, string) { return strings.Repeat("b", 2*apply.LargestWholeItem), "1" })
 	} else {
 		east.put("a", `"secret"`)
 	}

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"testing"
 
+	"tidewell.dev/homeport/internal/core/shard/cache"
 	"tidewell.dev/homeport/internal/core/shard/ledger"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 	pb "tidewell.dev/homeport/proto/homeportv1"
@@ -11,8 +12,8 @@ import (
 
 // outliveKeys lets the keys of the undelivered writes expire.
 func (l *lone) outliveKeys() {
-	for range 2 * liveGenerations {
-		l.do(l.Tick(&shardpb.Tick{Term: l.ShardState().Term, ElapsedMs: uint64(generationAge.Milliseconds()), RetentionMs: 1 << 40}))
+	for range 2 * cache.LiveGenerations {
+		l.do(l.Tick(&shardpb.Tick{Term: l.ShardState().Term, ElapsedMs: uint64(cache.GenerationAge.Milliseconds()), RetentionMs: 1 << 40}))
 	}
 }
 

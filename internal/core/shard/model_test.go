@@ -212,7 +212,7 @@ func (s *ledgerStory) deliver(all bool) {
 }
 
 func (s *ledgerStory) takeOver() {
-	s.tell("%s takes over", s.peer.region.Name())
+	s.tell("%s takes over", s.peer.Region.Name())
 	fork := s.peer.ShardState().Inbox.End
 	s.inForce = slices.DeleteFunc(s.inForce, func(m made) bool { return m.term == s.term && m.offset > fork })
 	s.owner, s.peer, s.away, s.term = s.peer, s.owner, true, s.term+1
@@ -220,7 +220,7 @@ func (s *ledgerStory) takeOver() {
 }
 
 func (s *ledgerStory) rejoin() {
-	s.tell("%s rejoins", s.peer.region.Name())
+	s.tell("%s rejoins", s.peer.Region.Name())
 	s.peer.rejoin(s.owner)
 	for s.away = false; s.owner.State().MatchFrom != nil; {
 		s.owner.do(MatchStep(0))

@@ -2,6 +2,7 @@ package shard
 
 import (
 	"tidewell.dev/homeport/internal/core/raft/replica"
+	"tidewell.dev/homeport/internal/core/shard/apply"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 	"tidewell.dev/homeport/internal/limits"
 	pb "tidewell.dev/homeport/proto/homeportv1"
@@ -65,7 +66,7 @@ func (s *Shard) NeedOf(commit *pb.CommitRequest) (need replica.Need) {
 	u := s.unapplied[commit.GetTenant()]
 	// Any number of adds may read what a replay has put, but only one put can replace it.
 	readsReplay := u.replays+s.unapplied[anyTenant].replays > 0 && commit.WorkedOut()
-	if _, t := s.tenants.Load().cached(commit.GetTenant()); t != nil && !readsReplay {
+	if _, t := s.Tenants.Load().Cached(commit.GetTenant()); t != nil && !readsReplay {
 		largest = min(max(int(t.Largest), u.largestPut)+u.growth, largest)
 	}
 	for _, op := range commit.GetOps() {
@@ -83,13 +84,13 @@ func (s *Shard) NeedOf(commit *pb.CommitRequest) (need replica.Need) {
 // needOfCommand is for any but a commit. Only the ledger knows what a replay will read, which may be every record.
 func (s *Shard) needOfCommand(c *shardpb.Command) replica.Need {
 	if step := c.GetUndoStep(); step != nil {
-		made := int(s.UndoStepBytes(uint32(roomOf(step).items)))
+		made := int(s.UndoStepBytes(uint32(apply.RoomOf(step).Items)))
 		return replica.Need{Memory: replica.DiskCopies * made, Made: made}
 	}
 	if c.GetResolve() == nil && c.GetReplayClean() == nil {
 		return replica.Need{}
 	}
-	return replica.Need{Memory: int(min(s.census.bytes, limits.OverwrittenBytes))}
+	return replica.Need{Memory: int(min(s.census.Bytes, limits.OverwrittenBytes))}
 }
 
 // MayRead returns the most bytes of records that applying a write can read.

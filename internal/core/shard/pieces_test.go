@@ -5,8 +5,10 @@ import (
 
 	"tidewell.dev/homeport/internal/codec"
 	"tidewell.dev/homeport/internal/core/raft/replica"
+	"tidewell.dev/homeport/internal/core/shard/cache"
 	"tidewell.dev/homeport/internal/core/shard/ledger"
 	"tidewell.dev/homeport/internal/core/shard/ownership"
+	"tidewell.dev/homeport/internal/core/shard/reads"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
@@ -26,7 +28,7 @@ func TestARecordIsFiledIfTheIncompleteItemOfItsWriteLacksIt(t *testing.T) {
 	for i, want := range []bool{true, false} {
 		record := ledger.PlacedItem(at, &shardpb.Entry{Tenant: e.Tenant, Epoch: e.Epoch, Seq: e.Seq, Ops: ops[i : i+1], Incomplete: true})
 		var has bool
-		if !west.look(func(r *reading) { has = r.has(record) }) || has != want {
+		if !west.Look(func(r *reads.Reading) { has = r.Has(record) }) || has != want {
 			t.Fatalf("that the ledger has %q is %v", ops[i].Key, has)
 		}
 	}
@@ -67,7 +69,7 @@ func TestAnEntryWithNoIncarnationIsNotFiledIfTheLogHasItsRequestThere(t *testing
 	for at, want := range map[uint64]bool{offset: true, offset + 1: false, offset + 2: false} {
 		var has bool
 		found := ledger.PlacedItem(ownership.Position{Origin: pb.East, Offset: at}, salvage.Entries[0])
-		if !east.look(func(r *reading) { has = r.has(found) }) || has != want {
+		if !east.Look(func(r *reads.Reading) { has = r.Has(found) }) || has != want {
 			t.Fatalf("that the shard has the write at offset %d is %v", at, has)
 		}
 	}
@@ -90,7 +92,7 @@ func TestARecordWithNoIncarnationIsNotFiledIfTheLogHasItsWriteThere(t *testing.T
 		salvage, _ := east.ReadSalvage(pb.East, offset, nil, nil)
 		e, has := salvage.Entries[0], false
 		found := ledger.PlacedItem(ownership.Position{Origin: pb.East, Offset: offset}, &shardpb.Entry{Tenant: e.Tenant, Epoch: e.Epoch, Seq: e.Seq, Ops: e.Ops, Incomplete: true})
-		if change(found); !east.look(func(r *reading) { has = r.has(found) }) || has != (name == "nothing") {
+		if change(found); !east.Look(func(r *reads.Reading) { has = r.Has(found) }) || has != (name == "nothing") {
 			t.Errorf("with %s changed, that the shard has the write is %v", name, has)
 		}
 	}
@@ -235,7 +237,7 @@ func TestARetryDoesNotWriteTheRecordOfAForcedPieceAgain(t *testing.T) {
 				t.Fatalf("after the operator's decision it was answered %v", answer)
 			}
 			east.deliver(west, east.ShardState().Outbox.End)
-			for range 2 * liveGenerations {
+			for range 2 * cache.LiveGenerations {
 				east.waitAndEmpty(1, east.ShardState().Outbox.End)
 			}
 			if e := east.do(&shardpb.Command{Body: &shardpb.Command_Commit{Commit: request}}).GetError(); e != nil {

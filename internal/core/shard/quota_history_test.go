@@ -3,6 +3,7 @@ package shard
 import (
 	"testing"
 
+	"tidewell.dev/homeport/internal/core/shard/apply"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 	"tidewell.dev/homeport/internal/release"
 	pb "tidewell.dev/homeport/proto/homeportv1"
@@ -65,7 +66,7 @@ func TestALostRetryThatReturnsAloneBringsTheQuotaBeneathIt(t *testing.T) {
 	west.decideUnder("later", 200)
 	west.decideUnder("first", 100)
 	retry := west.outboxEntry(west.ShardState().Outbox.End).Settings[0]
-	lost := new(change).settingItem(&shardpb.Item{Write: &shardpb.Entry{}, Known: west.ShardState().CloneVT()}, retry)
+	lost := new(apply.Change).SettingItem(&shardpb.Item{Write: &shardpb.Entry{}, Known: west.ShardState().CloneVT()}, retry)
 	east.do(&shardpb.Command{Body: &shardpb.Command_Rescue{Rescue: &shardpb.Rescue{Decisions: []*shardpb.Item{lost}}}})
 	east.wantSettings("acme", 200, pb.East)
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"tidewell.dev/homeport/internal/core/generation"
+	"tidewell.dev/homeport/internal/core/shard/apply"
 	"tidewell.dev/homeport/internal/core/shard/keyspace"
 	"tidewell.dev/homeport/internal/core/shard/ownership"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
@@ -16,8 +17,8 @@ var lateDate = time.Date(2049, time.December, 31, 0, 0, 0, 0, time.UTC).UnixMill
 func (l *lone) wantNewcoAbove(than uint64) (epoch uint64) {
 	l.t.Helper()
 	epoch = l.epochOfNewco()
-	if epoch <= than || epoch >= 1<<53 || ownership.OwnerOf(epoch) != l.region {
-		l.t.Fatalf("the tenant had epoch %d, and now has %d in %s", than, epoch, l.region.Name())
+	if epoch <= than || epoch >= 1<<53 || ownership.OwnerOf(epoch) != l.Region {
+		l.t.Fatalf("the tenant had epoch %d, and now has %d in %s", than, epoch, l.Region.Name())
 	}
 	return epoch
 }
@@ -96,13 +97,13 @@ func TestTakeoversCannotPassTheNextGeneration(t *testing.T) {
 func TestMovesCannotPassTheNextGeneration(t *testing.T) {
 	count := generation.Next(0)
 	east, west := inGeneration(t, count)
-	raise := &shardpb.Handover{Tenant: "newco", Home: east.region, Owner: west.region, WasEpoch: east.epochOfNewco()}
+	raise := &shardpb.Handover{Tenant: "newco", Home: east.Region, Owner: west.Region, WasEpoch: east.epochOfNewco()}
 	raise.Epoch = raise.WasEpoch + keyspace.MostRise - 1
 	west.receiveEntry(east, &shardpb.Entry{Kind: shardpb.Kind_KIND_RAISE, Handovers: []*shardpb.Handover{raise}})
 	if west.ShardState().OutOfEpochs() {
 		t.Fatal("the shard waits too early")
 	}
-	move := &shardpb.Move{Order: 1, To: east.region, Tenants: []string{"newco"}}
+	move := &shardpb.Move{Order: 1, To: east.Region, Tenants: []string{"newco"}}
 	west.do(&shardpb.Command{Body: &shardpb.Command_Move{Move: move}})
 	if !west.ShardState().OutOfEpochs() {
 		t.Fatal("the shard goes on in its generation")
@@ -129,7 +130,7 @@ func TestTheDateInATermIsWorthNoEpochs(t *testing.T) {
 	count := generation.OfRecovery(0, lateDate)
 	_, west := inGeneration(t, 0)
 	west.carryOut(2+generation.TermsUntil(lateDate, 2), &shardpb.Takeover{EpochBumps: count})
-	if epoch := west.epochOfNewco(); epoch != generation.Epochs(count)+epochsPerTerm+2 {
+	if epoch := west.epochOfNewco(); epoch != generation.Epochs(count)+apply.EpochsPerTerm+2 {
 		t.Fatalf("the epoch is %d, in generation %d", epoch, count)
 	}
 }

@@ -3,6 +3,8 @@ package shard
 import (
 	"fmt"
 	"testing"
+
+	"tidewell.dev/homeport/internal/core/shard/reads"
 )
 
 func TestAReadOfSeveralRecordsThatMeetsAWriteIsMadeAgainAtOneMoment(t *testing.T) {
@@ -13,11 +15,11 @@ func TestAReadOfSeveralRecordsThatMeetsAWriteIsMadeAgainAtOneMoment(t *testing.T
 		east.put("a", fmt.Sprint(writes))
 	}
 	write()
-	east.look(func(r *reading) {
-		value := func() string { return string(r.recordsNamed("acme", []string{"a"})[0].Value) }
+	east.Look(func(r *reads.Reading) {
+		value := func() string { return string(r.RecordsNamed("acme", []string{"a"})[0].Value) }
 		var first, second string
-		tenant, row, _ := r.admit("acme", "")
-		row = r.afterOneWrite("acme", tenant, row, func() {
+		tenant, row, _ := r.Admit("acme", "")
+		row = r.AfterOneWrite("acme", tenant, row, func() {
 			first = value()
 			write()
 			second = value()

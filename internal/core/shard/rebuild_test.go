@@ -27,7 +27,7 @@ func checkRebuilt(t *testing.T, l *lone, key, value []byte, commands ...*shardpb
 		proposals = append(proposals, codec.Encode(c))
 	}
 	damage := &engine.Damage{Key: key, Checksum: engine.ChecksumOf(value), Remains: bytes.ReplaceAll(value, []byte("sound"), []byte("round"))}
-	if got := rebuild.FromProposals(0, l.group.Store(), []*engine.Damage{damage}, slices.Values(proposals))[0]; !bytes.Equal(got, value) {
+	if got := rebuild.FromProposals(0, l.Group.Store(), []*engine.Damage{damage}, slices.Values(proposals))[0]; !bytes.Equal(got, value) {
 		t.Fatalf("rebuilt %q, want %q", got, value)
 	}
 }
@@ -69,7 +69,7 @@ func TestAnotherVersionOfATinyDocumentDoesNotSpoilARebuild(t *testing.T) {
 func TestAnItemOfTheLedgerIsRebuiltFromItsEntry(t *testing.T) {
 	l := startLone(t, pb.East, loneMemoryBytes)
 	write := &shardpb.Entry{Tenant: "shop", Ops: []*pb.Op{{Key: "a", Value: []byte("a sound document")}}}
-	b := l.group.Store().Batch()
+	b := l.Group.Store().Batch()
 	b.Set(firstRunKey(l), runOf(write))
 	b.Commit()
 	checkRebuilt(t, l, l.keys.Item([]byte("name")), codec.Encode(&shardpb.Item{Write: write, Origin: pb.East, Offset: 1}))
@@ -88,7 +88,7 @@ func TestAZeroedRecordIsMadeAgainFromItsWrite(t *testing.T) {
 	for _, source := range []string{"the outbox", "a batch", "a command"} {
 		t.Run(source, func(t *testing.T) {
 			l, command := startLone(t, pb.East, loneMemoryBytes), &shardpb.Command{}
-			b := l.group.Store().Batch()
+			b := l.Group.Store().Batch()
 			switch source {
 			case "the outbox":
 				b.Set(firstRunKey(l), runOf(write))
@@ -103,7 +103,7 @@ func TestAZeroedRecordIsMadeAgainFromItsWrite(t *testing.T) {
 			}
 			b.Commit()
 			damage := &engine.Damage{Key: l.keys.Record("shop", "a"), Checksum: engine.ChecksumOf(value), Remains: make([]byte, len(value))}
-			if got := rebuild.FromProposals(0, l.group.Store(), []*engine.Damage{damage}, slices.Values([][]byte{codec.Encode(command)}))[0]; !bytes.Equal(got, value) {
+			if got := rebuild.FromProposals(0, l.Group.Store(), []*engine.Damage{damage}, slices.Values([][]byte{codec.Encode(command)}))[0]; !bytes.Equal(got, value) {
 				t.Fatalf("rebuilt %q, want %q", got, value)
 			}
 		})
@@ -122,7 +122,7 @@ func TestARunWhoseTwoCopiesAreDamagedInManyWritesIsRebuilt(t *testing.T) {
 		value, here, there = append(value, sound...), append(here, copies[i%2]...), append(there, copies[1-i%2]...)
 	}
 	damage := &engine.Damage{Key: binary.BigEndian.AppendUint64(l.keys.Start(schema.EastLog, 8), 40), Checksum: engine.ChecksumOf(value), Remains: here}
-	if got := rebuild.Scavenge(0, l.group.Store(), []*engine.Damage{damage}, slices.Values([][]byte{there}))[0]; !bytes.Equal(got, value) {
+	if got := rebuild.Scavenge(0, l.Group.Store(), []*engine.Damage{damage}, slices.Values([][]byte{there}))[0]; !bytes.Equal(got, value) {
 		t.Fatalf("rebuilt %q, want %q", got, value)
 	}
 }
@@ -150,7 +150,7 @@ func TestAZeroedRecordIsMadeAgainFromACommandAloneThoughItsRunIsLost(t *testing.
 	write := func(seq uint64) []byte {
 		return runOf(&shardpb.Entry{Tenant: "shop", Epoch: 3, Seq: seq, Ops: []*pb.Op{{Key: "other", Value: []byte("1")}}})
 	}
-	b, log := l.group.Store().Batch(), l.keys.Log(pb.East)
+	b, log := l.Group.Store().Batch(), l.keys.Log(pb.East)
 	b.Set(log.Key(100), write(20))
 	b.Set(log.Key(110), bytes.Repeat(write(0), 10))
 	b.Set(log.Key(111), write(26))
@@ -159,7 +159,7 @@ func TestAZeroedRecordIsMadeAgainFromACommandAloneThoughItsRunIsLost(t *testing.
 	value := keyspace.Record{Origin: pb.East, Offset: 104, Epoch: 3, Seq: 22, Compressed: ops[0].Value}.AppendTo(nil)
 	command := codec.Encode(&shardpb.Command{Body: &shardpb.Command_Commit{Commit: &pb.CommitRequest{Tenant: "shop", Ops: ops}}})
 	damage := &engine.Damage{Key: l.keys.Record("shop", "a"), Checksum: engine.ChecksumOf(value), Remains: make([]byte, len(value))}
-	if got := rebuild.FromProposals(0, withALostRun{l.group.Store(), log.Key(110)}, []*engine.Damage{damage}, slices.Values([][]byte{command}))[0]; !bytes.Equal(got, value) {
+	if got := rebuild.FromProposals(0, withALostRun{l.Group.Store(), log.Key(110)}, []*engine.Damage{damage}, slices.Values([][]byte{command}))[0]; !bytes.Equal(got, value) {
 		t.Fatalf("rebuilt %q, want %q", got, value)
 	}
 }

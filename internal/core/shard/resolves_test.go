@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"tidewell.dev/homeport/internal/core/shard/keyspace"
+	"tidewell.dev/homeport/internal/core/shard/rules"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 	"tidewell.dev/homeport/internal/release"
 	pb "tidewell.dev/homeport/proto/homeportv1"
@@ -51,7 +52,7 @@ func TestNorIsItsStrandedRetryReplayed(t *testing.T) {
 	strandIn(3, west, east)
 	east.ClusterLevel = func() release.Level { return release.Newest }
 	retry := east.ledger()[1]
-	if answer := east.tryReplay(retry, true); answer.GetError() == nil || retry.Conflict != conflictGuard {
+	if answer := east.tryReplay(retry, true); answer.GetError() == nil || retry.Conflict != rules.ConflictGuard {
 		t.Errorf("the replay of %v gave %v", retry, answer)
 	}
 }

@@ -9,6 +9,8 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"tidewell.dev/homeport/internal/core/raft/replica"
+	"tidewell.dev/homeport/internal/core/shard/apply"
+	"tidewell.dev/homeport/internal/core/shard/rules"
 	"tidewell.dev/homeport/internal/core/shard/salvage"
 	"tidewell.dev/homeport/internal/core/shard/schema"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
@@ -46,40 +48,40 @@ func TestWhatAStrandedChangeConflictsWith(t *testing.T) {
 		since    since
 		want     pb.StrandedConflict
 	}{
-		{add("/n"), nil, noConflict},
-		{add("/n"), since{add("/n"), merge(`{"m":1,"o":null}`)}, noConflict},
-		{add("/o/p"), since{merge(`{"o":{"q":1}}`)}, noConflict},
-		{add("/n"), since{put}, conflictWritten},
-		{add("/n"), since{put, add("/m")}, conflictWritten},
-		{add("/n"), since{add("/m"), put}, conflictWritten},
-		{add("/n"), since{add("/m"), remove}, conflictWritten},
-		{add("/n"), since{remove, put, add("/m")}, conflictWritten},
-		{add("/n"), since{merge(`{"n":10}`), add("/n"), merge(`{"m":1}`)}, conflictWritten},
-		{add("/o/p"), since{merge(`{"o":null}`)}, conflictWritten},
-		{add("/l/0"), since{merge(`{"l":[20]}`)}, conflictWritten},
-		{add("/n"), since{add("/n"), add("/n")}, conflictGuard},
+		{add("/n"), nil, rules.NoConflict},
+		{add("/n"), since{add("/n"), merge(`{"m":1,"o":null}`)}, rules.NoConflict},
+		{add("/o/p"), since{merge(`{"o":{"q":1}}`)}, rules.NoConflict},
+		{add("/n"), since{put}, rules.ConflictWritten},
+		{add("/n"), since{put, add("/m")}, rules.ConflictWritten},
+		{add("/n"), since{add("/m"), put}, rules.ConflictWritten},
+		{add("/n"), since{add("/m"), remove}, rules.ConflictWritten},
+		{add("/n"), since{remove, put, add("/m")}, rules.ConflictWritten},
+		{add("/n"), since{merge(`{"n":10}`), add("/n"), merge(`{"m":1}`)}, rules.ConflictWritten},
+		{add("/o/p"), since{merge(`{"o":null}`)}, rules.ConflictWritten},
+		{add("/l/0"), since{merge(`{"l":[20]}`)}, rules.ConflictWritten},
+		{add("/n"), since{add("/n"), add("/n")}, rules.ConflictGuard},
 
-		{merge(`{"n":1,"o":{"p":null}}`), since{add("/m"), add("/o/q"), merge(`{"s":1,"o":{"r":1}}`)}, noConflict},
-		{merge(`{"new":{"x":1}}`), since{merge(`{"new":{"y":1}}`)}, noConflict},
-		{merge(`{"n":1}`), since{put, add("/m")}, conflictWritten},
-		{merge(`{"n":1}`), since{remove}, conflictWritten},
-		{merge(`{"n":1}`), since{add("/n"), addOp("a", "/n", 4)}, conflictWritten},
-		{merge(`{"s":"packed"}`), since{merge(`{"\u0073":"open"}`)}, conflictWritten},
-		{merge(`{"o":null}`), since{add("/o/q")}, conflictWritten},
-		{merge(`{"o":{"p":1}}`), since{merge(`{"o":null}`)}, conflictWritten},
-		{merge(`{"n":{"x":1}}`), since{add("/n")}, conflictWritten},
-		{merge(`{"l":{"x":1}}`), since{add("/l/0")}, conflictWritten},
-		{merge(`7`), since{add("/o/q")}, conflictWritten},
+		{merge(`{"n":1,"o":{"p":null}}`), since{add("/m"), add("/o/q"), merge(`{"s":1,"o":{"r":1}}`)}, rules.NoConflict},
+		{merge(`{"new":{"x":1}}`), since{merge(`{"new":{"y":1}}`)}, rules.NoConflict},
+		{merge(`{"n":1}`), since{put, add("/m")}, rules.ConflictWritten},
+		{merge(`{"n":1}`), since{remove}, rules.ConflictWritten},
+		{merge(`{"n":1}`), since{add("/n"), addOp("a", "/n", 4)}, rules.ConflictWritten},
+		{merge(`{"s":"packed"}`), since{merge(`{"\u0073":"open"}`)}, rules.ConflictWritten},
+		{merge(`{"o":null}`), since{add("/o/q")}, rules.ConflictWritten},
+		{merge(`{"o":{"p":1}}`), since{merge(`{"o":null}`)}, rules.ConflictWritten},
+		{merge(`{"n":{"x":1}}`), since{add("/n")}, rules.ConflictWritten},
+		{merge(`{"l":{"x":1}}`), since{add("/l/0")}, rules.ConflictWritten},
+		{merge(`7`), since{add("/o/q")}, rules.ConflictWritten},
 
-		{checkOp("a", `{"/s":"open"}`), since{put}, noConflict},
-		{checkOp("a", `{"/s":"open"}`), since{merge(`{"s":"shut"}`)}, conflictGuard},
-		{checkOp("a", ""), since{remove}, conflictGuard},
-		{&pb.Op{Key: "a", Check: true, IfMatch: new("its")}, nil, noConflict},
-		{&pb.Op{Key: "a", Check: true, IfMatch: new("its")}, since{add("/m")}, conflictGuard},
-		{&pb.Op{Key: "b", Check: true, IfAbsent: true}, since{putOp("b", "1")}, conflictGuard},
-		{&pb.Op{Key: "a", Add: add("/n").Add, If: []byte(`{"/m":10}`)}, since{add("/m")}, conflictGuard},
-		{&pb.Op{Key: "a", Add: add("/n").Add, IfMatch: new("its")}, since{add("/m")}, conflictWritten},
-		{put, since{add("/m")}, conflictWritten},
+		{checkOp("a", `{"/s":"open"}`), since{put}, rules.NoConflict},
+		{checkOp("a", `{"/s":"open"}`), since{merge(`{"s":"shut"}`)}, rules.ConflictGuard},
+		{checkOp("a", ""), since{remove}, rules.ConflictGuard},
+		{&pb.Op{Key: "a", Check: true, IfMatch: new("its")}, nil, rules.NoConflict},
+		{&pb.Op{Key: "a", Check: true, IfMatch: new("its")}, since{add("/m")}, rules.ConflictGuard},
+		{&pb.Op{Key: "b", Check: true, IfAbsent: true}, since{putOp("b", "1")}, rules.ConflictGuard},
+		{&pb.Op{Key: "a", Add: add("/n").Add, If: []byte(`{"/m":10}`)}, since{add("/m")}, rules.ConflictGuard},
+		{&pb.Op{Key: "a", Add: add("/n").Add, IfMatch: new("its")}, since{add("/m")}, rules.ConflictWritten},
+		{put, since{add("/m")}, rules.ConflictWritten},
 	} {
 		t.Run(fmt.Sprint(c.stranded, c.since), func(t *testing.T) {
 			east, west, etag := stocked(t)
@@ -93,14 +95,14 @@ func TestWhatAStrandedChangeConflictsWith(t *testing.T) {
 			east.wantVerdicts(c.want)
 			west.wantVerdicts(c.want)
 			item, inEast := west.ledger()[0], east.ledger()[0]
-			if refusal := west.tryReplay(item, false).GetError(); (refusal == nil) != (c.want == noConflict) {
+			if refusal := west.tryReplay(item, false).GetError(); (refusal == nil) != (c.want == rules.NoConflict) {
 				t.Errorf("the replay was answered %v", refusal)
 			}
 			refusal, want := west.tryReplay(item, true).GetError(), c.want
 			if refusal != nil {
-				want = conflictGuard
+				want = rules.ConflictGuard
 			}
-			if want == conflictGuard && len(refusal.GetFailed()) != 1 {
+			if want == rules.ConflictGuard && len(refusal.GetFailed()) != 1 {
 				t.Errorf("force was answered %v", refusal)
 			}
 			if item.Conflict != want || inEast.Conflict != want {
@@ -116,8 +118,8 @@ func TestTheETagOfACheckIsNotThatOfAnAddBesideIt(t *testing.T) {
 	west.takeOver()
 	west.make(addOp("a", "/n", 1))
 	east.rejoin(west)
-	west.wantVerdicts(conflictGuard)
-	bothSay(t, east, west, conflictGuard)
+	west.wantVerdicts(rules.ConflictGuard)
+	bothSay(t, east, west, rules.ConflictGuard)
 	if refusal := west.tryReplay(west.ledger()[0], true).GetError(); len(refusal.GetFailed()) != 1 {
 		t.Errorf("force was answered %v", refusal)
 	}
@@ -144,7 +146,7 @@ func TestStrandedOrdersComeBackWithTheStockRight(t *testing.T) {
 		west.takeOver()
 		west.make(order("wests", 5)...)
 		east.rejoin(west)
-		bothSay(t, east, west, noConflict, conflictGuard, noConflict, conflictEarlier, conflictEarlier, conflictEarlier)
+		bothSay(t, east, west, rules.NoConflict, rules.ConflictGuard, rules.NoConflict, rules.ConflictEarlier, rules.ConflictEarlier, rules.ConflictEarlier)
 
 		items := west.ledger()
 		if !slices.EqualFunc(items[0].Asked, order("first", 1), func(a, b *pb.Op) bool { return proto.Equal(a, b) }) {
@@ -176,11 +178,11 @@ func TestAReplayedAddHidesNoLaterWrite(t *testing.T) {
 	east.rejoin(west)
 	west.resolve(&pb.ResolveRequest{Id: west.ledger()[0].Id})
 	west.deliverAll(east)
-	bothSay(t, east, west, noConflict, conflictWritten, conflictWritten)
+	bothSay(t, east, west, rules.NoConflict, rules.ConflictWritten, rules.ConflictWritten)
 }
 
 func TestARetriedAddHidesNoLaterWrite(t *testing.T) {
-	for laterWrites, want := range []pb.StrandedConflict{noConflict, conflictWritten} {
+	for laterWrites, want := range []pb.StrandedConflict{rules.NoConflict, rules.ConflictWritten} {
 		east, west, _ := stocked(t)
 		east.ask("once", addOp("a", "/n", 1))
 		east.make(mergeOp("a", `{"n":0}`))
@@ -189,7 +191,7 @@ func TestARetriedAddHidesNoLaterWrite(t *testing.T) {
 		west.ask("once", addOp("a", "/n", 1))
 		east.rejoin(west)
 		west.deliverAll(east)
-		bothSay(t, east, west, noConflict, want)
+		bothSay(t, east, west, rules.NoConflict, want)
 	}
 }
 
@@ -201,7 +203,7 @@ func TestAddsWaitForAPutOrAMergeAndNotForEachOther(t *testing.T) {
 		east.rejoin(west)
 		watched := []schema.Table{schema.Watched}
 		east.contentsOf(watched).require(t, "filed in opposite orders", west.contentsOf(watched))
-		bothSay(t, east, west, noConflict, conflictEarlier, conflictEarlier, conflictEarlier)
+		bothSay(t, east, west, rules.NoConflict, rules.ConflictEarlier, rules.ConflictEarlier, rules.ConflictEarlier)
 		for _, i := range []int{0, 2, 1, 3} {
 			west.resolve(&pb.ResolveRequest{Id: west.ledger()[i].Id, InOrder: true})
 		}
@@ -215,7 +217,7 @@ func TestAnAddThatWasForcedEarlyIsNotOverwritten(t *testing.T) {
 	east.rejoin(west)
 	west.resolve(&pb.ResolveRequest{Id: west.ledger()[2].Id, Force: true})
 	west.resolve(&pb.ResolveRequest{Id: west.ledger()[0].Id})
-	bothSay(t, west, west, noConflict, conflictWritten, noConflict)
+	bothSay(t, west, west, rules.NoConflict, rules.ConflictWritten, rules.NoConflict)
 	if code := west.forceInOrder(west.ledger()[1]); code != pb.Code_CODE_PRECONDITION_FAILED {
 		t.Errorf("to force the merge in order was answered %v", code)
 	}
@@ -230,7 +232,7 @@ func TestMarksAreUndoneWithTheirWrite(t *testing.T) {
 	west.makeEach([]*pb.Op{mergeOp("a", `{"n":0,"m":1}`), putOp("a", "")})
 	east.takeOverIn(3)
 	west.rejoin(east)
-	bothSay(t, east, west, noConflict, conflictWritten, noConflict, conflictEarlier)
+	bothSay(t, east, west, rules.NoConflict, rules.ConflictWritten, rules.NoConflict, rules.ConflictEarlier)
 }
 
 func TestTooManyMarksLeaveOnlyWhatMightConflictInDoubt(t *testing.T) {
@@ -239,7 +241,7 @@ func TestTooManyMarksLeaveOnlyWhatMightConflictInDoubt(t *testing.T) {
 	east.deliverAll(west)
 	east.makeEach([]*pb.Op{addOp("a", "/n", 1), mergeOp("a", `{"m":0}`), addOp("b", "/n", 1)})
 	west.takeOver()
-	for i := range mostMarks/limits.CommitFields + 1 {
+	for i := range apply.MostMarks/limits.CommitFields + 1 {
 		var patch strings.Builder
 		for j := range limits.CommitFields {
 			fmt.Fprintf(&patch, `,"%d-%d":null`, i, j)
@@ -248,8 +250,8 @@ func TestTooManyMarksLeaveOnlyWhatMightConflictInDoubt(t *testing.T) {
 	}
 	west.make(addOp("a", "/m", 1), mergeOp("b", `{"n":0}`))
 	east.rejoin(west)
-	bothSay(t, east, west, noConflict, conflictUnknown, conflictUnknown)
-	if kept := east.kept(); kept > mostMarks+20 {
+	bothSay(t, east, west, rules.NoConflict, rules.ConflictUnknown, rules.ConflictUnknown)
+	if kept := east.kept(); kept > apply.MostMarks+20 {
 		t.Errorf("%d keys are kept", kept)
 	}
 }
@@ -257,7 +259,7 @@ func TestTooManyMarksLeaveOnlyWhatMightConflictInDoubt(t *testing.T) {
 // rescueCommand files a commit of which only the Raft log knows.
 func (l *lone) rescueCommand(mayBeInForce bool, ops ...*pb.Op) {
 	command := l.Compress(&pb.CommitRequest{Tenant: "acme", Ops: ops}).encoded
-	items, _ := salvage.ItemsOf(everyKind{}, replica.Proposal{Data: command, Order: 1}, l.region)
+	items, _ := salvage.ItemsOf(apply.EveryKind{}, replica.Proposal{Data: command, Order: 1}, l.Region)
 	items[0].MayBeInForce = mayBeInForce
 	items[0].FirstHome = pb.East
 	l.do(&shardpb.Command{Body: &shardpb.Command_Rescue{Rescue: &shardpb.Rescue{Items: items}}})
@@ -269,7 +271,7 @@ func TestARescuedCommandIsWorkedOut(t *testing.T) {
 	east.rescueCommand(false, addOp("a", "/n", -3), mergeOp("a", `{"o":null,"l":null}`), checkOp("buyer", ""),
 		putOp("b", "2"))
 	item := east.ledger()[0]
-	if len(item.Asked) != 4 || len(item.Ops) != 1 || item.Conflict != conflictUnknown {
+	if len(item.Asked) != 4 || len(item.Ops) != 1 || item.Conflict != rules.ConflictUnknown {
 		t.Fatalf("the ledger has %v", item)
 	}
 	east.resolve(&pb.ResolveRequest{Id: item.Id, Force: true})
@@ -306,8 +308,8 @@ func TestAReseedKeepsWhatWasAskedAndTheMarks(t *testing.T) {
 	east.beginSalvage(west)
 	east.salvageTo(west)
 	east.stage(west.pieces())
-	east.wantVerdicts(noConflict, conflictWritten, noConflict)
-	west.wantVerdicts(noConflict, conflictWritten, noConflict)
+	east.wantVerdicts(rules.NoConflict, rules.ConflictWritten, rules.NoConflict)
+	west.wantVerdicts(rules.NoConflict, rules.ConflictWritten, rules.NoConflict)
 	if got := sums(west.tryReplay(west.ledger()[0], false).GetResolved().GetMade()); got != "7 " {
 		t.Errorf("the replay has the results %s", got)
 	}

@@ -8,7 +8,7 @@ import (
 
 // reseed has the peer come back by a snapshot, and not by undoing its stranded writes.
 func (s *ledgerStory) reseed() {
-	s.tell("%s is re-seeded", s.peer.region.Name())
+	s.tell("%s is re-seeded", s.peer.Region.Name())
 	s.wasDown[s.peer] = s.wasDown[s.owner] // It takes the survivor's dates with its keys.
 	s.peer.beginSalvage(s.owner)
 	s.peer.salvageTo(s.owner)
@@ -18,7 +18,7 @@ func (s *ledgerStory) reseed() {
 
 // takeBack has the peer take over as a rival, without having heard that it was deposed. What it had in force then stands.
 func (s *ledgerStory) takeBack(inForce []made) {
-	s.tell("%s takes over as a rival", s.peer.region.Name())
+	s.tell("%s takes over as a rival", s.peer.Region.Name())
 	s.owner, s.peer, s.inForce, s.term = s.peer, s.owner, inForce, s.term+1
 	s.owner.takeOverIn(uint64(s.term) + 1)
 }

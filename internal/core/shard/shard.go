@@ -5,13 +5,16 @@ import (
 	"encoding/binary"
 	"maps"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"tidewell.dev/homeport/internal/codec"
 	"tidewell.dev/homeport/internal/core/raft/replica"
+	"tidewell.dev/homeport/internal/core/shard/apply"
+	"tidewell.dev/homeport/internal/core/shard/cache"
 	"tidewell.dev/homeport/internal/core/shard/keyspace"
 	"tidewell.dev/homeport/internal/core/shard/ownership"
+	"tidewell.dev/homeport/internal/core/shard/reads"
+	"tidewell.dev/homeport/internal/core/shard/rules"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 	"tidewell.dev/homeport/internal/core/storage"
 	"tidewell.dev/homeport/internal/core/storage/compression"
@@ -20,14 +23,11 @@ import (
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
-// proposalBits is how much of a proposal's ID counts, and wraps around. Far fewer proposals are ever pending.
-const proposalBits = 24
-
 // Shard is one replica of a shard. Its own methods run on the loop unless they say otherwise.
 type Shard struct {
-	shared
-	worker
-	readable
+	cache.Shared
+	apply.Worker
+	reads.Replica
 
 	// StepTenants, unless zero, replaces the constant of that name. It never changes.
 	StepTenants uint32
@@ -40,14 +40,14 @@ type Shard struct {
 	// The state, the census and the Bloom filter are the workspace's, as of the last batch that was committed.
 	status             replica.Status
 	state              *shardpb.State
-	census             census
-	idempotencyRecords *bloomFilter
+	census             cache.Census
+	idempotencyRecords *cache.BloomFilter
 
 	delivery *shardpb.Delivery // for the next proposal
 	logged   uint64            // bytes, since it last proposed a tick
 
 	dictionaries *keyspace.Dictionaries // of the bank in use
-	reviews      []review               // the first is under way
+	reviews      []apply.Review         // the first is under way
 
 	clock clockKeeper
 
@@ -65,36 +65,6 @@ type Shard struct {
 	proposalRoom [4 << 10]byte
 	commitHeader shardpb.Command
 	proposedFor  pb.TenantScope
-}
-
-// shared is the part of a replica that the loop, the worker and the readers all use. Each field either never changes,
-// or is atomic.
-type shared struct {
-	ID uint32
-	// DefaultMaxBytes, unless zero, is the quota of tenants that have none of their own.
-	DefaultMaxBytes uint64
-	// TrialBytes is the memory for trying the replays of one tenant (summary.go).
-	TrialBytes int
-	// ClusterLevel returns the feature level that this node knows to be in use. It must be safe from any goroutine.
-	ClusterLevel func() release.Level
-
-	m        machine.Machine
-	group    *replica.Group
-	region   pb.Region
-	prefix   []byte
-	proposer uint64 // random, and the high bits of the ID of each of this replica's proposals
-
-	library        *compression.Library
-	lastDictionary atomic.Uint64
-
-	tenantMemory *TenantMemory
-	// tenants is the workspace's cache, as of the last batch that was committed.
-	tenants atomic.Pointer[tenantCache]
-
-	// As with a tenant's rows, the store is always between these two views.
-	behind, ahead atomic.Pointer[view]
-	served        atomic.Uint64 // reads and proposals
-	returning     atomic.Bool
 }
 
 // A replica finds all but the first of these by type assertion, and would silently do without one that did not fit.
@@ -119,52 +89,27 @@ type Observer interface {
 }
 
 // Result is what came of a command.
-type Result struct {
-	Response *pb.Response
-	// Term is the shard's as the command was applied.
-	Term ownership.Term
-	// Offset, if not zero, is the entry of the outbox that the response rests on.
-	Offset uint64
-	// Elsewhere says that nothing was done, and the request must be routed again. Mostly, the other region owns the
-	// tenant.
-	Elsewhere bool
-	// Tenants counts those that a move handed over.
-	Tenants uint64
-	// Unfinished says that it was a failback, and has more steps to take.
-	Unfinished bool
-	// LastOrder, for a move's dry run, is the last that the shard has carried out.
-	LastOrder uint64
-	// ReadBytes is how much the command had to read from the store, whether or not it then failed.
-	ReadBytes int
-	// WrittenBytes is how much it added to the store, for its records, its entry and its undo.
-	WrittenBytes int
-	// LoggedBytes is the part of that which went into a log.
-	LoggedBytes int
-	// Added is what a commit added to its tenant's size.
-	Added keyspace.Size
-	// Took is how long applying it took this replica, waits for the disk included.
-	Took time.Duration
-}
+type Result = apply.Result
 
 // New returns the state machine of a shard's group.
-func New(m machine.Machine, group *replica.Group, observer Observer, library *compression.Library, memory *TenantMemory) *Shard {
+func New(m machine.Machine, group *replica.Group, observer Observer, library *compression.Library, memory *cache.TenantMemory) *Shard {
 	s := &Shard{
-		shared: shared{
-			ID: uint32(group.ID()), m: m, group: group, region: m.Self().Site.Region(), prefix: group.ID().Prefix(),
-			tenantMemory: memory, proposer: m.Random()>>proposalBits | 1,
+		Shared: cache.Shared{
+			ID: uint32(group.ID()), M: m, Group: group, Region: m.Self().Site.Region(), Prefix: group.ID().Prefix(),
+			TenantMemory: memory, Proposer: m.Random()>>apply.ProposalBits | 1,
 		},
 		observer: observer, unapplied: map[string]unapplied{}, pending: map[uint64]func(Result){}, lastProposal: m.Random(),
 	}
-	s.worker.shared, s.readable.shared = &s.shared, &s.shared
-	s.library, s.dictionaries, s.idempotencyRecords = library, keyspace.NewDictionaries(library), &bloomFilter{partial: true}
-	s.lastDictionary.Store(s.lastProposal)
-	s.Moments = NewMoments(m, 0)
+	s.Worker.Shared, s.Replica.Shared = &s.Shared, &s.Shared
+	s.Library, s.dictionaries, s.idempotencyRecords = library, keyspace.NewDictionaries(library), &cache.BloomFilter{Partial: true}
+	s.LastDictionary.Store(s.lastProposal)
+	s.Moments = reads.NewMoments(m, 0)
 	s.ClusterLevel = func() release.Level { return release.Newest }
-	s.state = &shardpb.State{ShardState: ownership.NewShardState(s.region)}
-	s.keys, s.undelivered.byTenant = keyspace.BankOf(s.prefix, s.state), map[string]undelivered{}
-	s.tenants.Store(newTenantCache(s.keys, memory, 0))
-	memory.shards.Add(1)
-	s.ahead.Store(&view{})
+	s.state = &shardpb.State{ShardState: ownership.NewShardState(s.Region)}
+	s.keys, s.undelivered.byTenant = keyspace.BankOf(s.Prefix, s.state), map[string]undelivered{}
+	s.Tenants.Store(cache.NewTenants(s.keys, memory, 0))
+	memory.Shards.Add(1)
+	s.Ahead.Store(&cache.View{})
 	s.publish()
 	return s
 }
@@ -173,46 +118,43 @@ func New(m machine.Machine, group *replica.Group, observer Observer, library *co
 func (s *Shard) Status() replica.Status { return s.status }
 
 // Current reports whether the replica is current at an instant, and so may be read. Safe from any goroutine.
-func (s *Shard) Current(now machine.Instant) bool { return s.group.Current(now) }
+func (s *Shard) Current(now machine.Instant) bool { return s.Group.Current(now) }
 
 // Isolated reports whether this node is cut off from all of the shard's other nodes.
-func (s *Shard) Isolated() bool { return s.group.Isolated() }
+func (s *Shard) Isolated() bool { return s.Group.Isolated() }
 
 // Alone reports whether it hears none of them just now, which may be only a hiccup.
-func (s *Shard) Alone() bool { return s.group.Alone() }
+func (s *Shard) Alone() bool { return s.Group.Alone() }
 
 // MovedAway reports whether the shard is placed on other nodes. The replica's state then says nothing of its node or its region.
-func (s *Shard) MovedAway() bool { return s.group.MovedAway() }
-
-// SetReturning says whether the region is back from an outage, and still far behind on the other's tenants.
-func (s *shared) SetReturning(returning bool) { s.returning.Store(returning) }
+func (s *Shard) MovedAway() bool { return s.Group.MovedAway() }
 
 // AppliedIndex returns how far into its group's log the replica has got.
-func (s *Shard) AppliedIndex() uint64 { return s.group.AppliedIndex() }
+func (s *Shard) AppliedIndex() uint64 { return s.Group.AppliedIndex() }
 
 // Barrier calls done once this replica, the leader, has applied all that was committed before the call.
-func (s *Shard) Barrier(done func(error)) { s.group.Barrier(done) }
+func (s *Shard) Barrier(done func(error)) { s.Group.Barrier(done) }
 
 // DiskFull reports whether this node's disk has no room to spare.
-func (s *Shard) DiskFull() bool { return s.group.Pressure().DiskFull }
+func (s *Shard) DiskFull() bool { return s.Group.Pressure().DiskFull }
 
 // Space returns what this replica, the leader, may still put on the shard's disks.
-func (s *Shard) Space() replica.Space { return s.group.Space() }
+func (s *Shard) Space() replica.Space { return s.Group.Space() }
 
 // StoredBytes returns what the replica took on the disk about a second ago.
-func (s *Shard) StoredBytes() int64 { return int64(s.group.StoredBytes()) }
+func (s *Shard) StoredBytes() int64 { return int64(s.Group.StoredBytes()) }
 
 // LedAt returns the latest instant at which this replica is known to have led, or zero.
-func (s *Shard) LedAt() machine.Instant { return s.group.LedAt() }
+func (s *Shard) LedAt() machine.Instant { return s.Group.LedAt() }
 
 // VotersMetAt returns an instant since which no other voter is known to have restarted.
-func (s *Shard) VotersMetAt() machine.Instant { return s.group.VotersMetAt() }
+func (s *Shard) VotersMetAt() machine.Instant { return s.Group.VotersMetAt() }
 
 // Processes returns a digest of the voters' boot IDs.
-func (s *Shard) Processes() uint64 { return s.group.Processes() }
+func (s *Shard) Processes() uint64 { return s.Group.Processes() }
 
 // Hurried reports whether a vouch for the region has lately found one of its voters silent.
-func (s *Shard) Hurried() bool { return s.group.Hurried() }
+func (s *Shard) Hurried() bool { return s.Group.Hurried() }
 
 // State returns the shard's state, which must not be changed or kept.
 func (s *Shard) State() *shardpb.State { return s.state }
@@ -220,16 +162,13 @@ func (s *Shard) State() *shardpb.State { return s.state }
 // ShardState is short for State().ShardState.
 func (s *Shard) ShardState() *ownership.ShardState { return s.state.ShardState }
 
-// Requests counts the reads and proposals that the replica has served. Safe from any goroutine.
-func (s *shared) Requests() uint64 { return s.served.Load() }
-
 // Propose replicates a command and calls done once with what came of it.
 func (s *Shard) Propose(c *shardpb.Command, done func(Result)) {
 	if e := s.decidesOnLostItem(c.GetResolve()); e != nil {
-		done(refused(e))
+		done(apply.Refused(e))
 		return
 	}
-	c.StepTenants = cmp.Or(s.StepTenants, StepTenants)
+	c.StepTenants = cmp.Or(s.StepTenants, apply.StepTenants)
 	if tenant, replays := replayedTenant(c); replays {
 		c.LostDictionaries = s.lostDictionaries(tenant)
 		done = s.noteUnapplied(tenant, unapplied{replays: 1}, done)
@@ -239,11 +178,11 @@ func (s *Shard) Propose(c *shardpb.Command, done func(Result)) {
 
 // propose takes a command in two parts, of which the second is encoded already. Protobuf reads two messages in a row as one.
 func (s *Shard) propose(c *shardpb.Command, rest []byte, need replica.Need, done func(Result)) {
-	s.served.Add(1)
+	s.Served.Add(1)
 	s.lastProposal++
-	now, wall := s.m.Now(), s.m.Wall()
-	c.Id, c.UnixMs = s.proposer<<proposalBits|s.lastProposal%(1<<proposalBits), wall.UnixMilli()
-	c.CalendarAgreed, c.RestartId = s.group.CalendarAgreed(wall, now), s.group.HistoryTag()
+	now, wall := s.M.Now(), s.M.Wall()
+	c.Id, c.UnixMs = s.Proposer<<apply.ProposalBits|s.lastProposal%(1<<apply.ProposalBits), wall.UnixMilli()
+	c.CalendarAgreed, c.RestartId = s.Group.CalendarAgreed(wall, now), s.Group.HistoryTag()
 	c.AfterSecondRelease = true
 	c.Level = s.levelToAnnounce()
 	c.LeadersState = s.stateToAlignWith()
@@ -251,10 +190,10 @@ func (s *Shard) propose(c *shardpb.Command, rest []byte, need replica.Need, done
 	c.DefaultMaxBytes = s.DefaultMaxBytes // Replicas must agree on it, even while their settings differ.
 	s.clock.attach(c, now, s.status.RaftTerm)
 	if len(s.state.TokenKey) == 0 { // Replicas must agree on the key, so it comes to them in a command.
-		c.TokenKey = binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(nil, s.m.Random()), s.m.Random())
+		c.TokenKey = binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(nil, s.M.Random()), s.M.Random())
 	}
 	if err := s.replicate(c, rest, need); err != nil {
-		done(refused(pb.Errorf(pb.Code_CODE_UNAVAILABLE, "shard %d cannot take a write just now (%v); try again", s.ID, err)))
+		done(apply.Refused(pb.Errorf(pb.Code_CODE_UNAVAILABLE, "shard %d cannot take a write just now (%v); try again", s.ID, err)))
 		return
 	}
 	s.clock.proposed(c, now)
@@ -266,13 +205,11 @@ func (s *Shard) replicate(c *shardpb.Command, rest []byte, need replica.Need) er
 	if c.GetBatch() != nil {
 		return s.replicateBatch(c)
 	}
-	return s.group.ProposeNeeding(need, codec.Append(s.proposalRoom[:0], c), rest)
+	return s.Group.ProposeNeeding(need, codec.Append(s.proposalRoom[:0], c), rest)
 }
 
-func refused(e *pb.Error) Result { return Result{Response: e.Response()} }
-
-func (s *Shard) source(from storage.Reader) *source {
-	return new(sourceOf(keyspace.Source{Keys: s.keys, From: from, Dictionaries: s.dictionaries, Level: s.Level()}))
+func (s *Shard) source(from storage.Reader) *rules.Source {
+	return new(rules.SourceOf(keyspace.Source{Keys: s.keys, From: from, Dictionaries: s.dictionaries, Level: s.Level()}))
 }
 
 // Changed implements replica.StateMachine.
@@ -292,16 +229,16 @@ func (s *Shard) Changed(status replica.Status) {
 func (s *Shard) Close() {
 	s.Changed(replica.Status{})
 	s.observer.Closed(s)
-	s.tenants.Store(newTenantCache(s.keys, s.tenantMemory, 0))
-	s.census = census{}
-	s.tenantMemory.shards.Add(-1)
+	s.Tenants.Store(cache.NewTenants(s.keys, s.TenantMemory, 0))
+	s.census = cache.Census{}
+	s.TenantMemory.Shards.Add(-1)
 }
 
 func (s *Shard) abandonProposals() {
 	pending := s.pending
 	s.pending = map[uint64]func(Result){}
 	for _, id := range slices.Sorted(maps.Keys(pending)) {
-		pending[id](refused(pb.Unknownf(pb.Code_CODE_UNAVAILABLE,
+		pending[id](apply.Refused(pb.Unknownf(pb.Code_CODE_UNAVAILABLE,
 			"shard %d changed its leader during the write; retry with the same idempotency key", s.ID)))
 	}
 }
@@ -311,19 +248,19 @@ func (s *Shard) Report() *pb.ShardStatus {
 	a := s.ShardState()
 	report := &pb.ShardStatus{
 		Shard: s.ID, State: "serving", Term: ownership.Term(a.Term).Number(), RaftTerm: s.status.RaftTerm,
-		Tenants: uint64(s.census.all), TenantsOwned: uint64(s.census.owned), TenantsAway: uint64(s.census.away),
+		Tenants: uint64(s.census.All), TenantsOwned: uint64(s.census.Owned), TenantsAway: uint64(s.census.Away),
 		StrandedOpen: s.state.StrandedOpen - s.state.CreationsOpen, CreationsOpen: s.state.CreationsOpen,
-		LossesOpen: openLosses(s.state.Losses), Alarm: s.state.Alarm,
+		LossesOpen: apply.OpenLosses(s.state.Losses), Alarm: s.state.Alarm,
 		Ruler: ownership.Term(a.Term).Founder(), TakeoverId: a.TakeoverId, ExactTerm: a.Term, BacklogEvents: a.Outbox.End - s.KnownDelivered(),
-		History: pb.HistoryName(s.History()), Bytes: uint64(max(s.census.bytes, 0)), Requests: s.Requests(),
+		History: pb.HistoryName(s.History()), Bytes: uint64(max(s.census.Bytes, 0)), Requests: s.Requests(),
 	}
 	if s.status.Leading {
-		report.Leader, report.Stalled = s.m.Self().Name, s.group.Stalled()
+		report.Leader, report.Stalled = s.M.Self().Name, s.Group.Stalled()
 		report.StrandedComplete = a.LedgerComplete() // A follower may have missed a whole takeover.
 	}
 	if a.Claimant == a.Region {
 		report.TenantsOwned = report.Tenants
-		report.TenantsAway = uint64(s.census.foreign)
+		report.TenantsAway = uint64(s.census.Foreign)
 	}
 	report.HandoversPending = s.HandoversPending()
 	switch {
@@ -339,17 +276,22 @@ func (s *Shard) Report() *pb.ShardStatus {
 	return report
 }
 
-// History returns that of the shard's Raft group, or zero if none has begun. Safe from any goroutine.
-func (s *shared) History() uint64 { return s.behind.Load().history }
-
 // Lineage returns the histories that it descends from, and then that one. It must not be changed.
-func (s *Shard) Lineage() []uint64 { return s.group.Lineage() }
+func (s *Shard) Lineage() []uint64 { return s.Group.Lineage() }
 
 // ServesOnlyUnderGrant implements replica.Grantee. See router/fence.go and mirror/grant.go.
 func (*Shard) ServesOnlyUnderGrant() {}
 
 // BeginHistory has the leader begin a new one, as after a power loss.
-func (s *Shard) BeginHistory() { s.group.BeginHistory() }
+func (s *Shard) BeginHistory() { s.Group.BeginHistory() }
 
 // RestartSeen rises with each Restart that this replica has been through since it opened.
-func (s *Shard) RestartSeen() uint64 { return s.group.RestartSeen() }
+func (s *Shard) RestartSeen() uint64 { return s.Group.RestartSeen() }
+
+// levelToAnnounce returns the level for a command's field, which is zero if the shard has that level already.
+func (s *Shard) levelToAnnounce() uint32 {
+	if level := s.ClusterLevel(); level > apply.LevelOf(s.state) {
+		return uint32(level)
+	}
+	return 0
+}

@@ -6,7 +6,9 @@ import (
 	"sync"
 	"time"
 
+	"tidewell.dev/homeport/internal/core/shard/apply"
 	"tidewell.dev/homeport/internal/core/shard/keyspace"
+	"tidewell.dev/homeport/internal/core/shard/reads"
 	"tidewell.dev/homeport/internal/core/shard/schema"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 	"tidewell.dev/homeport/internal/core/storage"
@@ -23,7 +25,7 @@ type Snapshot struct {
 	shard      *Shard
 	keys       keyspace.Keys
 	pieceBytes int
-	lost       LostValues
+	lost       reads.LostValues
 
 	mu    sync.Mutex
 	store *storage.Snapshot // nil once closed
@@ -39,8 +41,8 @@ type Snapshot struct {
 func (s *Shard) Snapshot(bytesAPiece int) *Snapshot {
 	first, _ := s.keys.Span()
 	return &Snapshot{
-		ID: s.m.Random() | 1, shard: s, keys: s.keys, pieceBytes: cmp.Or(bytesAPiece, pieceBytes),
-		store: s.group.Store().Snapshot(), state: s.state.CloneVT(), next: first, lost: s.WrittenOff(),
+		ID: s.M.Random() | 1, shard: s, keys: s.keys, pieceBytes: cmp.Or(bytesAPiece, reads.PieceBytes),
+		store: s.Group.Store().Snapshot(), state: s.state.CloneVT(), next: first, lost: s.WrittenOff(),
 	}
 }
 
@@ -53,7 +55,7 @@ func (n *Snapshot) Next() (*shardpb.Seed, bool) {
 	}
 	seed := &shardpb.Seed{Term: n.state.ShardState.Term, Snapshot: n.ID, Piece: n.piece, State: n.state}
 	n.piece++
-	return seed, n.shard.look(func(r *reading) {
+	return seed, n.shard.Look(func(r *reads.Reading) {
 		size := 0
 		_, end := n.keys.Span()
 		r.Check(storage.ScanPastDamage(n.store, n.next, end, func(key, value []byte, damage *engine.Damage) bool {
@@ -63,14 +65,14 @@ func (n *Snapshot) Next() (*shardpb.Seed, bool) {
 			}
 			if portable := n.keys.Portable(key); keyspace.TableOf(portable).Scope() != schema.Regional {
 				if damage != nil {
-					if n.lost.has(damage) && n.keys.Dispensable(key) {
+					if n.lost.Has(damage) && n.keys.Dispensable(key) {
 						portable, value = n.doWithout(portable, damage)
 					} else if value = n.repaired(r, damage); value == nil {
 						n.next, seed.State = bytes.Clone(key), nil
 						return false
 					}
 				}
-				if l := lostBehind(portable, value); l != nil {
+				if l := apply.LostBehind(portable, value); l != nil {
 					seed.Lost, size = append(seed.Lost, l), size+int(l.Size) // The receiver may add the value to this piece.
 				}
 				seed.Keys, seed.Values = append(seed.Keys, portable), append(seed.Values, bytes.Clone(value))
@@ -86,13 +88,13 @@ func (n *Snapshot) doWithout(portable []byte, d *engine.Damage) (key, value []by
 	if keyspace.TableOf(portable) == schema.Records {
 		return portable, keyspace.StandIn(n.lost[string(d.Key)], d.Checksum)
 	}
-	return keyspace.LackingKey(portable), lackingNote(d.Checksum)
+	return keyspace.LackingKey(portable), apply.LackingNote(d.Checksum)
 }
 
 // repaired returns a damaged value once the replica has fetched it, and nil until then. The snapshot still shows the
 // damaged file, so the value is read from the store as it is now. If it is lost or overwritten, the read fails in the end.
-func (n *Snapshot) repaired(r *reading, d *engine.Damage) []byte {
-	now := n.shard.m.Now()
+func (n *Snapshot) repaired(r *reads.Reading, d *engine.Damage) []byte {
+	now := n.shard.M.Now()
 	switch value, err := r.From.Get(d.Key); {
 	case err == nil && engine.ChecksumOf(value) == d.Checksum:
 		n.waitingSince = 0

@@ -42,7 +42,7 @@ func (l *lone) requirePhase(want ownership.Phase) {
 	}
 	staged := 0
 	start, end := l.keys.OtherBank().Span()
-	l.source(l.group.Store()).Scan(start, end, func(_, _ []byte) bool { staged++; return true })
+	l.source(l.Group.Store()).Scan(start, end, func(_, _ []byte) bool { staged++; return true })
 	if (staged > 0) != (want == ownership.Phase_PHASE_SEEDING) {
 		l.t.Fatalf("the spare bank has %d keys in %v", staged, want)
 	}
@@ -50,7 +50,7 @@ func (l *lone) requirePhase(want ownership.Phase) {
 
 func (l *lone) salvageTo(survivor *lone) {
 	for next := l.State().Common + 1; next <= l.ShardState().Outbox.End; {
-		salvage, _ := l.ReadSalvage(l.region, next, nil, nil)
+		salvage, _ := l.ReadSalvage(l.Region, next, nil, nil)
 		survivor.do(&shardpb.Command{Body: &shardpb.Command_Salvage{Salvage: salvage}})
 		next += uint64(len(salvage.Entries))
 	}
@@ -76,7 +76,7 @@ func (l *lone) stage(pieces []*shardpb.Seed) {
 func allButLast(pieces []*shardpb.Seed) []*shardpb.Seed { return pieces[:len(pieces)-1] }
 
 func (l *lone) giveUpReseed() {
-	takeover := &shardpb.Takeover{Term: uint64(ownership.TermOf(3, l.region)), VouchedIncarnation: 7}
+	takeover := &shardpb.Takeover{Term: uint64(ownership.TermOf(3, l.Region)), VouchedIncarnation: 7}
 	l.do(&shardpb.Command{Body: &shardpb.Command_Takeover{Takeover: takeover}})
 }
 
@@ -124,7 +124,7 @@ func TestASnapshotThatLacksTheSalvageReplacesNothing(t *testing.T) {
 func TestARegionThatHasForgottenWhatItWasCountedOnForReplacesNothing(t *testing.T) {
 	east, west := awaitingSeed(t)
 	east.salvageTo(west)
-	a := east.work.state.ShardState
+	a := east.Work.State.ShardState
 	a.Damaged, a.Entrusted = true, &ownership.Entrusted{OutboxOffset: west.ShardState().Inbox.End + 1, OutboxIncarnation: 7}
 	east.stage(west.pieces())
 	east.requirePhase(ownership.Phase_PHASE_SALVAGING)
@@ -155,7 +155,7 @@ func TestTheOldBankIsKeptUntilTheNewOneIsWhole(t *testing.T) {
 		old, pieces := east.keys.Record("acme", "a"), west.pieces()
 		key, value := lose(pieces, lost)
 		east.stage(pieces)
-		if lacking, _, _ := east.StandIns(nil); len(lacking) != 1 || east.source(east.group.Store()).Get(old) == nil {
+		if lacking, _, _ := east.StandIns(nil); len(lacking) != 1 || east.source(east.Group.Store()).Get(old) == nil {
 			t.Fatalf("without a value of table %c, East seeks %v, and has kept its old bank: %v", lost, lacking, east.State().OldBankKept)
 		}
 		east.restore(&shardpb.Restore{Keys: [][]byte{key}, Values: [][]byte{value}})
@@ -177,7 +177,7 @@ func TestAnItemThatComesAfterItsReseedIsGivenWhatWasDecidedMeanwhile(t *testing.
 	west.deliver(east, west.ShardState().Outbox.End)
 	east.restore(&shardpb.Restore{Keys: [][]byte{key}, Values: [][]byte{value}})
 	item := &shardpb.Item{}
-	if east.source(east.group.Store()).Load(east.keys.Local(key), item); item.State != ledger.Discarded || east.State().StrandedOpen != 0 {
+	if east.source(east.Group.Store()).Load(east.keys.Local(key), item); item.State != ledger.Discarded || east.State().StrandedOpen != 0 {
 		t.Fatalf("East's item is %v, and it counts %d as open", item.State, east.State().StrandedOpen)
 	}
 }
@@ -189,7 +189,7 @@ func TestAClosedItemGivesTheBytesThatItHadWhileOpen(t *testing.T) {
 		east.salvageTo(west)
 		key, whileOpen := lose(west.pieces(), schema.Ledger)
 		west.resolve(&pb.ResolveRequest{Id: west.ledger()[0].Id, Discard: discard, Force: !discard})
-		if closed := west.source(west.group.Store()).Get(west.keys.Local(key)); slices.Equal(closed, whileOpen) || !slices.Equal(ledger.Reopened(closed), whileOpen) {
+		if closed := west.source(west.Group.Store()).Get(west.keys.Local(key)); slices.Equal(closed, whileOpen) || !slices.Equal(ledger.Reopened(closed), whileOpen) {
 			t.Errorf("the item was %x, is %x, and is reopened as %x", whileOpen, closed, ledger.Reopened(closed))
 		}
 	}

@@ -31,7 +31,7 @@ func TestARestoreReplacesOnlyTheStandInOfItsRecord(t *testing.T) {
 		restore.Keys, restore.Values = append(restore.Keys, portable(name)), append(restore.Values, value)
 	}
 	east.do(&shardpb.Command{Body: &shardpb.Command_Restore{Restore: restore}})
-	stored := func(name string) []byte { return east.source(east.group.Store()).Get(east.keys.Record("acme", name)) }
+	stored := func(name string) []byte { return east.source(east.Group.Store()).Get(east.keys.Record("acme", name)) }
 	if !bytes.Equal(stored("0"), value) || !keyspace.IsStandIn(stored("1")) || !bytes.Equal(stored("2"), originals[string(portable("2"))]) || stored("missing") != nil {
 		t.Fatalf("East has %q, %q, %q and %q", stored("0"), stored("1"), stored("2"), stored("missing"))
 	}

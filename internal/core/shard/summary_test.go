@@ -7,11 +7,13 @@ import (
 	"slices"
 	"testing"
 
+	"tidewell.dev/homeport/internal/core/shard/apply"
+	"tidewell.dev/homeport/internal/core/shard/cache"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
 func TestASummaryLeavesUnjudgedWhatItHasNoMemoryToTry(t *testing.T) {
-	const writes = itemsScannedPerStep + 10
+	const writes = apply.ItemsScannedPerStep + 10
 	east, west := peerShards(t)
 	east.putAll(writes, func(i int) (string, string) { return "a", fmt.Sprint(i) })
 	west.takeOver()
@@ -31,21 +33,21 @@ func TestATrialReadsAsAMapWithItsChangesWould(t *testing.T) {
 	east, _ := peerShards(t)
 	random := rand.New(rand.NewPCG(1, 1))
 	key := func() []byte { return east.keys.Record("tried", fmt.Sprint(random.IntN(40))) }
-	model, tried := map[string]string{}, &trial{beneath: east.group.Store()}
+	model, tried := map[string]string{}, &cache.Trial{Beneath: east.Group.Store()}
 	for step := range 2000 {
 		start, end := key(), key()
 		within := func(key string) bool { return string(start) <= key && key < string(end) }
 		switch n := random.IntN(40); {
 		case n == 0:
-			tried = &trial{beneath: tried}
+			tried = &cache.Trial{Beneath: tried}
 		case n == 1:
-			tried.deleteRange(start, end)
+			tried.DeleteRange(start, end)
 			maps.DeleteFunc(model, func(key, _ string) bool { return within(key) })
 		case n < 12:
-			tried.delete(start)
+			tried.Delete(start)
 			delete(model, string(start))
 		default:
-			tried.set(start, fmt.Append(nil, step))
+			tried.Set(start, fmt.Append(nil, step))
 			model[string(start)] = fmt.Sprint(step)
 		}
 		if got, _ := tried.Get(end); string(got) != model[string(end)] {

@@ -46,7 +46,7 @@ func TestADigestHasEachTenantOnce(t *testing.T) {
 func BenchmarkTakeover(b *testing.B) {
 	const tenants = 1_000_000 / 48
 	east := startLone(b, pb.East, 100<<20)
-	east.tenantMemory.Bytes = 32 << 20 / 48
+	east.TenantMemory.Bytes = 32 << 20 / 48
 	east.populate(tenants)
 	b.ReportAllocs()
 	for term := uint64(2); b.Loop(); term += 2 { // It has missed a term, so it takes its own tenants too.

@@ -82,11 +82,11 @@ func (s *Shard) NoteWritten(tenant string, result Result, onFullDisk bool) {
 	w := &s.undelivered
 	u := w.byTenant[tenant]
 	size := u.size
-	if _, t := s.tenants.Load().cached(tenant); t != nil {
+	if _, t := s.Tenants.Load().Cached(tenant); t != nil {
 		size = t.Size.Bytes
 	}
 	if !s.stillUndelivered(u) {
-		u = undelivered{first: result.Offset, since: s.m.Now(), size: size}
+		u = undelivered{first: result.Offset, since: s.M.Now(), size: size}
 	}
 	if !s.stillUndelivered(w.growth) {
 		w.growth = undelivered{first: result.Offset}
@@ -139,20 +139,20 @@ func (w *undeliveredWrites) short(space replica.Space) bool {
 // crowdsOthersOut reports whether a tenant's backlog is too large for the room that is kept.
 func (s *Shard) crowdsOthersOut(u undelivered, space replica.Space) bool {
 	w := &s.undelivered
-	if !w.short(space) || s.m.Now().Sub(u.since) < limits.PeerShardLostAfter {
+	if !w.short(space) || s.M.Now().Sub(u.since) < limits.PeerShardLostAfter {
 		return false
 	}
-	return u.bytes > space.Kept/backlogsShare/s.tenantMemory.shards.Load()-w.sinceShort
+	return u.bytes > space.Kept/backlogsShare/s.TenantMemory.Shards.Load()-w.sinceShort
 }
 
 func (s *Shard) hasWastedItsShare(space replica.Space) bool {
-	all, share := s.undelivered.growth, space.Measured.Deletes/wasteShare/s.tenantMemory.shards.Load()
+	all, share := s.undelivered.growth, space.Measured.Deletes/wasteShare/s.TenantMemory.Shards.Load()
 	return space.Full && s.stillUndelivered(all) && all.wasted > max(share, mostWasted)
 }
 
 // OverItsShare returns the refusal of a commit whose tenant has had its share of the disks, or nil if it may write.
 func (s *Shard) OverItsShare(commit *pb.CommitRequest, space replica.Space) *pb.Error {
-	_, t := s.tenants.Load().cached(commit.Tenant)
+	_, t := s.Tenants.Load().Cached(commit.Tenant)
 	if t == nil { // One that is being written is cached.
 		return nil
 	}
@@ -168,23 +168,23 @@ func (s *Shard) OverItsShare(commit *pb.CommitRequest, space replica.Space) *pb.
 		mayWaste = smallDelete
 		if commit.SizeVT() > smallDelete {
 			return pb.Errorf(pb.Code_CODE_OVERLOADED, "the disk of node %s is nearly full; until %s has the earlier "+
-				"deletes, send them in commits of under %d bytes", space.Node, s.region.Other().Name(), smallDelete)
+				"deletes, send them in commits of under %d bytes", space.Node, s.Region.Other().Name(), smallDelete)
 		}
 	}
 	if space.Full && s.stillUndelivered(u) && u.wasted > mayWaste {
 		return pb.Errorf(pb.Code_CODE_DISK_FULL, "the disk of node %s is nearly full, and the tenant's deletes have "+
-			"taken more room than they free; try again once %s has them", space.Node, s.region.Other().Name())
+			"taken more room than they free; try again once %s has them", space.Node, s.Region.Other().Name())
 	}
 	// However full the disk is, a tenant may delete what it has: it may write as much as its quota, and without one its
 	// deletes have only their own floor.
 	if !s.stillUndelivered(u) || keyspace.Quota(u.bytes) < q || q == 0 && space.Full {
 		return nil
 	}
-	earned := limits.UndeliveredBytes + limits.UndeliveredBytesPerSecond*int64(s.m.Now().Sub(u.since)/time.Second)
+	earned := limits.UndeliveredBytes + limits.UndeliveredBytesPerSecond*int64(s.M.Now().Sub(u.since)/time.Second)
 	hasRoom := s.undelivered.expendable || u.bytes/2 < room && !s.crowdsOthersOut(u, space)
 	if (q == 0 || u.bytes < earned) && hasRoom {
 		return nil
 	}
 	return pb.Errorf(pb.Code_CODE_OVERLOADED, "the tenant has written %d MiB that %s may not have yet; wait a second and send less",
-		u.bytes>>20, s.region.Other().Name())
+		u.bytes>>20, s.Region.Other().Name())
 }

@@ -7,8 +7,10 @@ import (
 	"testing"
 	"time"
 
+	"tidewell.dev/homeport/internal/core/shard/apply"
 	"tidewell.dev/homeport/internal/core/shard/keyspace"
 	"tidewell.dev/homeport/internal/core/shard/ownership"
+	"tidewell.dev/homeport/internal/core/shard/rules"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 	"tidewell.dev/homeport/internal/core/storage/compression"
 	pb "tidewell.dev/homeport/proto/homeportv1"
@@ -69,7 +71,7 @@ func (l *lone) rejoin(survivor *lone) (steps int) {
 }
 
 func TestAnUndoOutlivesTheDeliveryOfWhatItRefersTo(t *testing.T) {
-	for _, between := range []int{0, farthestReference - 1, farthestReference} {
+	for _, between := range []int{0, apply.FarthestReference - 1, apply.FarthestReference} {
 		east, west := peerShards(t)
 		east.put("a", `"first"`)
 		east.putAll(between, func(int) (string, string) { return "b", "1" })
@@ -77,7 +79,7 @@ func TestAnUndoOutlivesTheDeliveryOfWhatItRefersTo(t *testing.T) {
 		east.put("a", `"stranded"`)
 		east.deliver(west, forkOffset)
 		east.age(forkOffset)
-		if trimmed := east.ShardState().Outbox.Trimmed; between == farthestReference && trimmed != forkOffset-farthestReference {
+		if trimmed := east.ShardState().Outbox.Trimmed; between == apply.FarthestReference && trimmed != forkOffset-apply.FarthestReference {
 			t.Errorf("with %d entries delivered, the outbox was trimmed through %d", forkOffset, trimmed)
 		}
 		west.takeOver()
@@ -105,11 +107,11 @@ func TestARunIsUndoneInPart(t *testing.T) {
 		}}})
 		items := response.GetListStranded().GetItems()
 		if len(items) != writes-kept {
-			t.Fatalf("%v has %d stranded writes: %v", l.region, len(items), response.GetError())
+			t.Fatalf("%v has %d stranded writes: %v", l.Region, len(items), response.GetError())
 		}
 		for i, item := range items {
 			if op := item.Ops[0]; string(op.Before) != document(i) || string(op.Value) != document(i+kept) || string(op.Current) != document(i%kept) {
-				t.Fatalf("%v's stranded write %d is %v", l.region, i, op)
+				t.Fatalf("%v's stranded write %d is %v", l.Region, i, op)
 			}
 		}
 	}
@@ -117,15 +119,15 @@ func TestARunIsUndoneInPart(t *testing.T) {
 
 func TestWhatIsTrimmedFromARunIsNotShown(t *testing.T) {
 	east, _ := peerShards(t)
-	east.putAll(farthestReference+100, func(int) (string, string) { return "a", "1" })
-	east.age(farthestReference + 50)
+	east.putAll(apply.FarthestReference+100, func(int) (string, string) { return "a", "1" })
+	east.age(apply.FarthestReference + 50)
 	if east.ReadBatch(50, 1) != nil || east.ReadBatch(51, 1) == nil {
 		t.Fatalf("the outbox should begin at 51, and is trimmed through %d", east.ShardState().Outbox.Trimmed)
 	}
 }
 
 func TestStrandedWritesReferToEachOtherButAreSalvagedWhole(t *testing.T) {
-	const writes = 2*UndoStepEntries + 1
+	const writes = 2*apply.UndoStepEntries + 1
 	east, west := peerShards(t)
 	east.put("a", `"saved"`)
 	forkOffset := east.ShardState().Outbox.End
@@ -140,14 +142,14 @@ func TestStrandedWritesReferToEachOtherButAreSalvagedWhole(t *testing.T) {
 	if err := last.UnmarshalVT(east.ReadBatch(forkOffset+writes, 1).Entries[0]); err != nil {
 		t.Fatal(err)
 	}
-	if _, refers := reference(last.Undo.Before[0]); !refers {
+	if _, refers := rules.Reference(last.Undo.Before[0]); !refers {
 		t.Error("a document crossed the link twice")
 	}
 	for _, l := range []*lone{east, west} {
 		salvage, _ := l.ReadSalvage(pb.East, forkOffset+writes, nil, nil)
 		before, _ := compression.Decompress(nil, nil, keyspace.ParseRecord(salvage.Entries[0].Undo.Before[0]).Compressed)
 		if string(before) != fmt.Sprint(writes-2) {
-			t.Errorf("%v salvages the last write as having overwritten %q", l.region, before)
+			t.Errorf("%v salvages the last write as having overwritten %q", l.Region, before)
 		}
 	}
 }
@@ -182,14 +184,14 @@ func TestReplicasUndoAlikeWheneverTheyMadeCheckpoints(t *testing.T) {
 	for _, early := range []bool{true, false} {
 		east, west := peerShardsWithMemory(t, 256<<20)
 		random := rand.NewChaCha8([32]byte{})
-		document := make([]byte, undoStepBytes*3/4/records/2) // in hex they fill 3/4 of a step, or 3/2 if each is read twice
+		document := make([]byte, apply.UndoStepBytes*3/4/records/2) // in hex they fill 3/4 of a step, or 3/2 if each is read twice
 		east.putAll(records, func(i int) (string, string) {
 			_, _ = random.Read(document)
 			return fmt.Sprint(i), fmt.Sprintf(`"%x"`, document)
 		})
 		forkOffset := east.ShardState().Outbox.End
 		east.putAll(records, func(i int) (string, string) { return fmt.Sprint(i), "1" })
-		if b := east.group.Store().Batch(); early && east.Settle(b) == nil {
+		if b := east.Group.Store().Batch(); early && east.Settle(b) == nil {
 			b.Commit()
 		}
 		east.deliver(west, forkOffset)

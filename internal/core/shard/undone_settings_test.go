@@ -22,7 +22,7 @@ func (l *lone) wantSettings(tenant string, maxBytes uint64, home pb.Region) {
 	l.t.Helper()
 	response, _ := l.Read(&pb.Request{Body: &pb.Request_GetTenant{GetTenant: &pb.GetTenantRequest{Tenant: tenant}}})
 	if got := response.GetTenant(); got.GetMaxBytes() != maxBytes || got.GetHome() != home {
-		l.t.Errorf("%s has %v, want a quota of %d and its home in %s", l.region.Name(), response, maxBytes, home.Name())
+		l.t.Errorf("%s has %v, want a quota of %d and its home in %s", l.Region.Name(), response, maxBytes, home.Name())
 	}
 }
 
@@ -105,7 +105,7 @@ func TestANamesakesStrandedCreationDoesNotCostATenantItsStrandedQuota(t *testing
 }
 
 func (l *lone) moveHere(order uint64) {
-	if e := l.do(&shardpb.Command{Body: &shardpb.Command_Move{Move: &shardpb.Move{Order: order, To: l.region, Tenants: []string{"acme"}, DecidesHomes: true}}}).GetError(); e != nil {
+	if e := l.do(&shardpb.Command{Body: &shardpb.Command_Move{Move: &shardpb.Move{Order: order, To: l.Region, Tenants: []string{"acme"}, DecidesHomes: true}}}).GetError(); e != nil {
 		l.t.Fatal(e)
 	}
 }

@@ -5,8 +5,11 @@ import (
 	"slices"
 	"testing"
 
+	"tidewell.dev/homeport/internal/core/shard/cache"
 	"tidewell.dev/homeport/internal/core/shard/keyspace"
 	"tidewell.dev/homeport/internal/core/shard/ledger"
+	"tidewell.dev/homeport/internal/core/shard/reads"
+	"tidewell.dev/homeport/internal/core/shard/rules"
 	"tidewell.dev/homeport/internal/core/shard/schema"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 	"tidewell.dev/homeport/internal/limits"
@@ -30,7 +33,7 @@ func (l *lone) resolve(request *pb.ResolveRequest) {
 
 // kept counts the keys that watches account for.
 func (l *lone) kept() (n int) {
-	src := l.source(l.group.Store())
+	src := l.source(l.Group.Store())
 	for _, t := range []schema.Table{schema.Watches, schema.Watched} {
 		start, end := src.Table(t)
 		src.Scan(start, end, func(_, _ []byte) bool { n++; return true })
@@ -46,7 +49,7 @@ func bothSay(t *testing.T, east, west *lone, want ...pb.StrandedConflict) {
 			got = append(got, item.Conflict)
 		}
 		if fmt.Sprint(got) != fmt.Sprint(want) {
-			t.Fatalf("%s lists the conflicts %v, want %v", l.region.Name(), got, want)
+			t.Fatalf("%s lists the conflicts %v, want %v", l.Region.Name(), got, want)
 		}
 	}
 }
@@ -57,10 +60,10 @@ func (l *lone) wantVerdicts(want ...pb.StrandedConflict) {
 	var got []pb.StrandedConflict
 	for _, listed := range l.ledger() {
 		name, _, _ := ledger.ParseID(listed.Id)
-		l.look(func(r *reading) { got = append(got, r.judge(r.peekItem(name), r).conflict) })
+		l.Look(func(r *reads.Reading) { got = append(got, r.Judge(r.PeekItem(name), r).Conflict) })
 	}
 	if !slices.Equal(got, want) {
-		l.t.Fatalf("%s has the verdicts %v, want %v", l.region.Name(), got, want)
+		l.t.Fatalf("%s has the verdicts %v, want %v", l.Region.Name(), got, want)
 	}
 }
 
@@ -76,14 +79,14 @@ func TestNothingIsKeptWithoutATakeoverOrAfterItsItemsAreClosed(t *testing.T) {
 	west.put("a", "")
 	west.age(0)
 	east.rejoin(west)
-	bothSay(t, east, west, conflictWritten)
+	bothSay(t, east, west, rules.ConflictWritten)
 
 	west.discard(west.ledger()[0])
 	west.deliver(east, west.ShardState().Outbox.End)
 	for _, l := range []*lone{east, west} {
 		l.age(l.ShardState().Outbox.End)
 		if l.kept() > 0 || l.state.Watching {
-			t.Errorf("%s still keeps %d keys", l.region.Name(), l.kept())
+			t.Errorf("%s still keeps %d keys", l.Region.Name(), l.kept())
 		}
 	}
 }
@@ -107,9 +110,9 @@ func TestTombstonesOutliveADiscardThatIsStranded(t *testing.T) {
 	west.do(&shardpb.Command{Body: &shardpb.Command_Reconcile{Reconcile: &shardpb.Reconcile{PeerShard: east.ShardState().CloneVT(), Echo: west.ShardState().Incarnation}}})
 	west.do(UndoStep(0))
 	east.deliver(west, east.ShardState().Outbox.End)
-	bothSay(t, east, east, conflictWritten, noConflict)
-	west.wantVerdicts(conflictWritten, noConflict, noConflict)
-	bothSay(t, west, west, conflictGuard, conflictGuard, noConflict) // West knows of the discards, and replays neither.
+	bothSay(t, east, east, rules.ConflictWritten, rules.NoConflict)
+	west.wantVerdicts(rules.ConflictWritten, rules.NoConflict, rules.NoConflict)
+	bothSay(t, west, west, rules.ConflictGuard, rules.ConflictGuard, rules.NoConflict) // West knows of the discards, and replays neither.
 }
 
 func TestTooManyDeletesLeaveAnAbsentRecordInDoubt(t *testing.T) {
@@ -119,7 +122,7 @@ func TestTooManyDeletesLeaveAnAbsentRecordInDoubt(t *testing.T) {
 	east.put("present", "2")
 	east.put("absent", "1")
 	west.takeOver()
-	for i := range mostTombstones/limits.CommitOps + 5 {
+	for i := range rules.MostTombstones/limits.CommitOps + 5 {
 		commit := &pb.CommitRequest{Tenant: "acme"}
 		for j := range limits.CommitOps {
 			commit.Ops = append(commit.Ops, &pb.Op{Key: fmt.Sprint(i, "-", j)})
@@ -127,8 +130,8 @@ func TestTooManyDeletesLeaveAnAbsentRecordInDoubt(t *testing.T) {
 		west.do(&shardpb.Command{Body: &shardpb.Command_Commit{Commit: commit}})
 	}
 	east.rejoin(west)
-	bothSay(t, east, west, noConflict, conflictUnknown)
-	if kept := east.kept(); kept > mostTombstones+2 { // and the watches of acme and of the uncreated tenants
+	bothSay(t, east, west, rules.NoConflict, rules.ConflictUnknown)
+	if kept := east.kept(); kept > rules.MostTombstones+2 { // and the watches of acme and of the uncreated tenants
 		t.Errorf("%d keys are kept", kept)
 	}
 }
@@ -158,11 +161,11 @@ func TestABranchIsJudgedFromItsFirstWrite(t *testing.T) {
 	east.put("a", "1")
 	west.takeOverIn(3)
 	east.rejoin(west)
-	bothSay(t, east, west, noConflict, conflictWritten)
+	bothSay(t, east, west, rules.NoConflict, rules.ConflictWritten)
 }
 
 func TestARivalIsInDoubtOnlyIfTheWinnerWroteUnwatched(t *testing.T) {
-	for writes, want := range []pb.StrandedConflict{noConflict, conflictUnknown} {
+	for writes, want := range []pb.StrandedConflict{rules.NoConflict, rules.ConflictUnknown} {
 		east, west := peerShards(t)
 		west.takeOver()
 		west.put("a", "1")
@@ -190,7 +193,7 @@ func TestASalvageKeepsTwoBranchesApart(t *testing.T) {
 	west.takeOverIn(4)
 	east.beginSalvage(west)
 	east.salvageTo(west)
-	if put := west.ledger()[2]; put.Conflict == noConflict {
+	if put := west.ledger()[2]; put.Conflict == rules.NoConflict {
 		t.Fatalf("a replay would undo the retried delete: %v", put)
 	}
 }
@@ -205,7 +208,7 @@ func TestATakeoverAmidASalvageLeavesABranchWhole(t *testing.T) {
 	east.put("a", "1")
 	west.takeOverIn(4)
 	east.beginSalvage(west)
-	firstPiece, _ := east.ReadSalvage(east.region, east.State().Common+1, nil, nil)
+	firstPiece, _ := east.ReadSalvage(east.Region, east.State().Common+1, nil, nil)
 	west.do(&shardpb.Command{Body: &shardpb.Command_Salvage{Salvage: firstPiece}})
 	if filed := len(west.ledger()); filed != 1 {
 		t.Fatalf("the first piece filed %d writes, want 1", filed)
@@ -213,7 +216,7 @@ func TestATakeoverAmidASalvageLeavesABranchWhole(t *testing.T) {
 	west.takeOverIn(5)
 	east.beginSalvage(west)
 	east.salvageTo(west)
-	if put := west.ledger()[1]; put.Conflict != conflictWritten {
+	if put := west.ledger()[1]; put.Conflict != rules.ConflictWritten {
 		t.Fatalf("a replay would undo the delete: %v", put)
 	}
 }
@@ -237,7 +240,7 @@ func TestAnAbandonedSalvageIsNeverFinishedByARejoin(t *testing.T) {
 		east.stage(west.pieces())
 	}
 	east.rejoin(west)
-	bothSay(t, east, west, noConflict, conflictWritten)
+	bothSay(t, east, west, rules.NoConflict, rules.ConflictWritten)
 }
 
 // West files East's writes and dies before East hears that they were retried, so East must match them itself.
@@ -263,7 +266,7 @@ func TestEarlierTermsAreMatchedWithTheirRetriesInBoundedSteps(t *testing.T) {
 		if got := east.State().StrandedOpen; got != open {
 			t.Fatalf("%d items are open, want %d", got, open)
 		}
-		east.do(east.Tick(&shardpb.Tick{Term: east.ShardState().Term, ElapsedMs: uint64(generationAge.Milliseconds())}))
+		east.do(east.Tick(&shardpb.Tick{Term: east.ShardState().Term, ElapsedMs: uint64(cache.GenerationAge.Milliseconds())}))
 		east.do(MatchStep(perStep))
 	}
 	if state := east.State(); state.StrandedOpen > 0 || state.MatchFrom != nil || state.IdempotencyGeneration != generation {
@@ -287,10 +290,10 @@ func TestWatchesThatEndTogetherSpareAnOpenOneBetweenThem(t *testing.T) {
 	west.deliver(east, west.ShardState().Outbox.End)
 	for _, l := range []*lone{east, west} {
 		if l.age(l.ShardState().Outbox.End); l.kept() != 2 {
-			t.Errorf("%s keeps %d keys, and not just the watch and the tombstone of acme", l.region.Name(), l.kept())
+			t.Errorf("%s keeps %d keys, and not just the watch and the tombstone of acme", l.Region.Name(), l.kept())
 		}
 	}
-	bothSay(t, east, west, conflictWritten)
+	bothSay(t, east, west, rules.ConflictWritten)
 }
 
 // The rescued write has no seq, so nothing says that it came before the stranded one.
@@ -308,7 +311,7 @@ func TestTheRetryOfARescuedWriteDoesNotPassForThatOfAnEarlierOne(t *testing.T) {
 	east.rejoin(west)
 	west.do(&shardpb.Command{Body: &shardpb.Command_Commit{Commit: commit}})
 	west.deliver(east, west.ShardState().Outbox.End)
-	bothSay(t, east, west, noConflict, conflictWritten)
+	bothSay(t, east, west, rules.NoConflict, rules.ConflictWritten)
 }
 
 // The rescued write has the epoch in which it was filed, which does not say when it was made.
@@ -323,7 +326,7 @@ func TestTheReplayOfARescuedWriteDoesNotPassForThatOfAnEarlierBranch(t *testing.
 	east.takeOverIn(3)
 	east.resolve(&pb.ResolveRequest{Id: east.ledger()[0].Id, Force: true})
 	west.rejoin(east)
-	bothSay(t, east, west, noConflict, conflictWritten)
+	bothSay(t, east, west, rules.NoConflict, rules.ConflictWritten)
 }
 
 // West undoes its write for East's takeover, and takes over again before that takeover's entry reaches it. East's
@@ -343,12 +346,12 @@ func TestABranchIsNotJudgedFromWhereAnOlderOneForked(t *testing.T) {
 	east.deliver(west, survives)
 	west.takeOverIn(4)
 	east.rejoin(west)
-	bothSay(t, east, west, noConflict, conflictEarlier, noConflict, conflictUnknown)
+	bothSay(t, east, west, rules.NoConflict, rules.ConflictEarlier, rules.NoConflict, rules.ConflictUnknown)
 }
 
 // Both of East's writes are older than West's, so it does not matter which of them an operator has left on top.
 func TestALaterBranchFollowsReplaysThatWereForcedOutOfOrder(t *testing.T) {
-	for written, want := range map[bool]pb.StrandedConflict{false: noConflict, true: conflictWritten} {
+	for written, want := range map[bool]pb.StrandedConflict{false: rules.NoConflict, true: rules.ConflictWritten} {
 		east, west := peerShards(t)
 		east.put("a", "1")
 		east.put("a", "2")
@@ -364,7 +367,7 @@ func TestALaterBranchFollowsReplaysThatWereForcedOutOfOrder(t *testing.T) {
 		east.resolve(&pb.ResolveRequest{Id: items[1].Id, Force: true})
 		east.resolve(&pb.ResolveRequest{Id: items[0].Id, Force: true})
 		east.deliver(west, east.ShardState().Outbox.End)
-		bothSay(t, east, west, noConflict, noConflict, want)
+		bothSay(t, east, west, rules.NoConflict, rules.NoConflict, want)
 	}
 }
 

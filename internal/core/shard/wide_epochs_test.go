@@ -12,7 +12,7 @@ import (
 const datedTerm = 63_707_145
 
 func (l *lone) carryOut(term uint64, takeover *shardpb.Takeover) {
-	takeover.Term = uint64(ownership.TermOf(term, l.region))
+	takeover.Term = uint64(ownership.TermOf(term, l.Region))
 	l.do(&shardpb.Command{Body: &shardpb.Command_Takeover{Takeover: takeover}})
 }
 

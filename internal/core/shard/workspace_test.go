@@ -18,12 +18,12 @@ func TestNothingOfABatchShowsUntilTheLoopCommitsIt(t *testing.T) {
 	}
 	before, pending := shown(), 2
 	done := func(Result) { pending-- }
-	east.m.(*sim.Machine).ComputeTime = 100 * time.Millisecond
+	east.M.(*sim.Machine).ComputeTime = 100 * time.Millisecond
 	east.Propose(&shardpb.Command{Body: &shardpb.Command_Create{Create: &shardpb.Create{Tenant: "new", Home: pb.East}}}, done)
 	east.ProposeCommit(east.Compress(&pb.CommitRequest{Tenant: "acme", Ops: []*pb.Op{{Key: "a", Value: []byte("2")}}}), done)
 
-	east.world.RunUntil(time.Second, func() bool { return east.work.finished != nil })
-	if now := shown(); east.work.finished == nil || now != before {
+	east.world.RunUntil(time.Second, func() bool { return east.Work.Finished != nil })
+	if now := shown(); east.Work.Finished == nil || now != before {
 		t.Errorf("a worker has applied the batch, and the shard shows %q instead of %q", now, before)
 	}
 	east.world.RunUntil(time.Second, func() bool { return pending == 0 })

@@ -19,7 +19,7 @@ func TestTheWritesOfALogBeginWhereAskedInTheMiddleOfARun(t *testing.T) {
 		t.Fatal(e)
 	}
 	var offsets []uint64
-	s := west.source(west.group.Store())
+	s := west.source(west.Group.Store())
 	s.WritesIn(pb.East, first+1, func(offset uint64, _ *shardpb.Entry) { offsets = append(offsets, offset) })
 	if want := []uint64{first + 1, first + 2}; !slices.Equal(offsets, want) {
 		t.Fatalf("the writes at %v were visited, want %v", offsets, want)

@@ -1,7 +1,7 @@
 // Package snapshot reads all of a tenant's records as they were after one write, while it is being written, and in
 // bounded memory.
 //
-// The replica that gives the first page holds that moment for the rest (core/shard/moments.go). If it dies or lets the
+// The replica that gives the first page holds that moment for the rest (core/shard/reads/snapshot_moments.go). If it dies or lets the
 // moment go, and the tenant has been written since, the reader must begin again.
 package snapshot
 

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"tidewell.dev/homeport/internal/core"
-	"tidewell.dev/homeport/internal/core/shard"
+	"tidewell.dev/homeport/internal/core/shard/apply"
 	"tidewell.dev/homeport/internal/limits"
 	"tidewell.dev/homeport/internal/machine"
 	pb "tidewell.dev/homeport/proto/homeportv1"
@@ -45,7 +45,7 @@ func TestATenantThatFillsTheLinkFailsNoOthersRemoteWrite(t *testing.T) {
 func TestTenantsAreNotCreatedBeyondTheMemoryForThem(t *testing.T) {
 	const room = 48 // tenants
 	c := NewCluster(t, func(config *core.Config) {
-		config.HandoverBytes = room / config.Shards * shard.HandoverBytes(longName(0))
+		config.HandoverBytes = room / config.Shards * apply.HandoverBytes(longName(0))
 	})
 	made := 0
 	fill := func(credential string) int {

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"tidewell.dev/homeport/internal/core"
-	"tidewell.dev/homeport/internal/core/shard"
+	"tidewell.dev/homeport/internal/core/shard/cache"
 	"tidewell.dev/homeport/internal/core/shard/ownership"
 	. "tidewell.dev/homeport/test/stories"
 )
@@ -25,7 +25,7 @@ func TestAnAbandonedLogDoesNotGiveWayToARecoveryThatOnlyRaisedEpochs(t *testing.
 	c.Must(East, Vouch("disks"))
 	c.Must(East, c.Dated(ConfirmDown(West)))
 	c.Must(East, Vouch("region"))
-	var terms shard.Terms
+	var terms cache.Terms
 	c.Eventually("east has raised its epochs", func() bool {
 		for s := range c.Nodes[East][0].Core.Replicas {
 			terms = s.Terms()

@@ -4,7 +4,7 @@
 // A request's cursor (cursor.go) has a place for each shard. A page (page.go) asks the shards what follows their
 // places, a few at a time and in rounds, until it is full or its time is up. The pages of one quota account take turns
 // (rounds.go). Feed takes each question to a replica that can answer it, in the other region if need be.
-// shard/feed.go says what a shard answers, and why that is right.
+// shard/reads/feed.go says what a shard answers, and why that is right.
 //
 // Three rules hold throughout:
 //

@@ -3,6 +3,7 @@ package router
 import (
 	"tidewell.dev/homeport/internal/core/raft/admission"
 	"tidewell.dev/homeport/internal/core/shard"
+	"tidewell.dev/homeport/internal/core/shard/apply"
 	"tidewell.dev/homeport/internal/machine"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
@@ -136,7 +137,7 @@ func (w *writer) admitMove(j *job, s *shard.Shard) {
 	move, turns := j.GetMove(), w.admission.Spare
 	cost := admission.Cost(len(move.Tenants))
 	if move.Failback {
-		cost = admission.Cost(min(s.Report().TenantsAway, shard.StepTenants) / handoversInAWrite)
+		cost = admission.Cost(min(s.Report().TenantsAway, apply.StepTenants) / handoversInAWrite)
 	}
 	switch {
 	case !w.mayMove(j, s):

@@ -2,6 +2,7 @@ package router
 
 import (
 	"tidewell.dev/homeport/internal/core/shard"
+	"tidewell.dev/homeport/internal/core/shard/apply"
 	"tidewell.dev/homeport/internal/core/shard/ownership"
 	"tidewell.dev/homeport/internal/release"
 	pb "tidewell.dev/homeport/proto/homeportv1"
@@ -61,7 +62,7 @@ func createsExisting(request *pb.Request, s *shard.Shard) bool {
 // storedKeyOf returns what the idempotency record of a request's first attempt is kept under, or "" if there is none.
 func storedKeyOf(request *pb.Request) string {
 	if quota := request.GetSetQuota(); quota != nil {
-		return shard.QuotaKey(quota)
+		return apply.QuotaKey(quota)
 	}
 	return request.GetCommit().GetIdempotencyKey()
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"tidewell.dev/homeport/internal/core/shard"
+	"tidewell.dev/homeport/internal/core/shard/reads"
 	"tidewell.dev/homeport/internal/machine"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
@@ -11,7 +12,7 @@ import (
 // parked is a read that came early.
 type parked struct {
 	job     *job // nil once it no longer waits
-	awaited shard.Awaited
+	awaited reads.Awaited
 	timeout *machine.Deadline
 }
 
@@ -37,7 +38,7 @@ func (r *reader) considerEarly(j *job, s *shard.Shard, response *pb.Response) {
 
 // await parks a read until its entry is applied, or its wait is over.
 func (r *reader) await(j *job, s *shard.Shard, until machine.Instant) {
-	p := &parked{job: j, awaited: shard.AwaitedBy(j.GetRequest())}
+	p := &parked{job: j, awaited: reads.AwaitedBy(j.GetRequest())}
 	r.early[s.ID] = append(r.early[s.ID], p)
 	p.timeout = r.deadlines.At(until, func() {
 		if p.job != nil {

@@ -8,8 +8,10 @@ import (
 
 	"tidewell.dev/homeport/internal/core/frontdoor/quota"
 	"tidewell.dev/homeport/internal/core/frontdoor/router/routerpb"
-	"tidewell.dev/homeport/internal/core/shard"
+	"tidewell.dev/homeport/internal/core/shard/apply"
+	"tidewell.dev/homeport/internal/core/shard/cache"
 	"tidewell.dev/homeport/internal/core/shard/mirror"
+	"tidewell.dev/homeport/internal/core/shard/reads"
 	"tidewell.dev/homeport/internal/machine"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
@@ -36,21 +38,21 @@ func (r *Router) Submit(actor string, requests []*pb.Request, reply func(*pb.Res
 
 // Read is Submit for gets and lists. It takes each only when it has done with the last, so that the caller can
 // time them, and stop.
-func (r *Router) Read(actor string, reads iter.Seq[*pb.Request], reply func(*pb.Response)) {
+func (r *Router) Read(actor string, requests iter.Seq[*pb.Request], reply func(*pb.Response)) {
 	var rest []*pb.Request
 	var (
-		judged      shard.Terms // nearly always those of every shard
+		judged      cache.Terms // nearly always those of every shard
 		unconfirmed = true
 	)
-	now, reader := r.m.Now(), readers.Get().(*shard.Reader)
+	now, reader := r.m.Now(), readers.Get().(*reads.Reader)
 	defer readers.Put(reader)
-	for request := range reads {
+	for request := range requests {
 		if s := r.local.shards[r.local.shardOf(request.Tenant())].Load(); s != nil && s.Current(now) {
 			if terms := s.Terms(); terms != judged {
 				judged, unconfirmed = terms, r.fence.Unconfirmed() || !r.fence.covers(terms, r.fence.lease.Standing())
 			}
 			granted := r.fence.lease.Grant(s.ID, s.History()).Leased(now)
-			if response, answer := s.ReadWith(reader, request); answer == shard.Final && !deniesTenant(response) && !deniesCaller(response) {
+			if response, answer := s.ReadWith(reader, request); answer == reads.Final && !deniesTenant(response) && !deniesCaller(response) {
 				response.Id, response.Unconfirmed = request.Id, unconfirmed || !granted
 				reply(response)
 				continue
@@ -64,7 +66,7 @@ func (r *Router) Read(actor string, reads iter.Seq[*pb.Request], reply func(*pb.
 // Soon runs f on the loop, after what the loop is doing now. Safe from any goroutine.
 func (r *Router) Soon(f func()) { r.m.Post(f) }
 
-var readers = sync.Pool{New: func() any { return new(shard.Reader) }}
+var readers = sync.Pool{New: func() any { return new(reads.Reader) }}
 
 // keyedCreation gives a creation that has no idempotency key one that no other has. It is then the same creation
 // wherever this node sends it, and never the retry of somebody else's.
@@ -132,7 +134,7 @@ func (r *Router) route(actor string, request *pb.Request, reply func(*pb.Respons
 	} else if tenant, ok := tenantOf(request); ok {
 		r.jobs.askGroup(r.local.shardOf(tenant), actor, request, reply)
 	} else {
-		reply(shard.NoSuchItem().Response())
+		reply(apply.NoSuchItem().Response())
 	}
 }
 

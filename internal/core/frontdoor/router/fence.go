@@ -4,6 +4,7 @@ import (
 	"tidewell.dev/homeport/internal/core/frontdoor/router/routerpb"
 	"tidewell.dev/homeport/internal/core/region/lease"
 	"tidewell.dev/homeport/internal/core/shard"
+	"tidewell.dev/homeport/internal/core/shard/cache"
 	"tidewell.dev/homeport/internal/core/shard/ownership"
 	"tidewell.dev/homeport/internal/machine"
 	pb "tidewell.dev/homeport/proto/homeportv1"
@@ -112,7 +113,7 @@ func (f *fence) Admits(s *shard.Shard, standing lease.Standing) bool {
 // LeaseCovers reports whether the region has a lease, and the shard is not waiting for a takeover that may have outdated its epochs.
 func (f *fence) LeaseCovers(s *shard.Shard, standing lease.Standing) bool {
 	a := s.ShardState()
-	return f.granted(s) && f.covers(shard.Terms{Term: ownership.Term(a.Term), Forgotten: a.ForgottenTerm, TakeoverID: a.TakeoverId, EpochBumps: a.Outbox.EpochBumps}, standing)
+	return f.granted(s) && f.covers(cache.Terms{Term: ownership.Term(a.Term), Forgotten: a.ForgottenTerm, TakeoverID: a.TakeoverId, EpochBumps: a.Outbox.EpochBumps}, standing)
 }
 
 // granted reports whether the lease is given to the shard's history. Other machines may have gone on without these.
@@ -123,7 +124,7 @@ func (f *fence) granted(s *shard.Shard) bool {
 // covers also says whether a shard's reads are confirmed. The region's lease is not enough for that. A region can have one
 // again, by a reinstatement or by a takeover of its own, while a shard still shows writes that the other region's takeover has stranded.
 // And a shard from before its directory's restart may have been re-seeded on other machines.
-func (f *fence) covers(t shard.Terms, standing lease.Standing) bool {
+func (f *fence) covers(t cache.Terms, standing lease.Standing) bool {
 	return f.lease.Holds(max(t.Term.Tolerates(f.region), t.Forgotten)) && !standing.Skip.Fences(t.TakeoverID) &&
 		!standing.PassedOver(t.TakeoverID, t.Forgotten) && t.EpochBumps >= standing.RestartEpochBumps
 }

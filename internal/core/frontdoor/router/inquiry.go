@@ -3,6 +3,7 @@ package router
 import (
 	"tidewell.dev/homeport/internal/core/frontdoor/router/routerpb"
 	"tidewell.dev/homeport/internal/core/shard"
+	"tidewell.dev/homeport/internal/core/shard/reads"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
@@ -34,7 +35,7 @@ func (r *reader) inquire(j *job, s *shard.Shard, notLost func()) {
 			case err != nil || !strange || !r.hasWholeLog(s):
 				notLost()
 			case request.GetReadLog() != nil:
-				r.jobs.refuse(j, shard.LostMark())
+				r.jobs.refuse(j, reads.LostMark())
 			default:
 				r.refuseLost(j, s)
 			}

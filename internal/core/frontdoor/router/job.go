@@ -9,6 +9,7 @@ import (
 	"tidewell.dev/homeport/internal/core/raft/replica"
 	"tidewell.dev/homeport/internal/core/region/lease"
 	"tidewell.dev/homeport/internal/core/shard"
+	"tidewell.dev/homeport/internal/core/shard/apply"
 	"tidewell.dev/homeport/internal/limits"
 	"tidewell.dev/homeport/internal/machine"
 	pb "tidewell.dev/homeport/proto/homeportv1"
@@ -79,7 +80,7 @@ type job struct {
 	// Of a write that needs the other region, and met a cut: whether its idempotency key was looked for, and found.
 	lookedForRepeat, repeats bool
 	// screening is what lets it be proposed before an upgrade is finished (screening.go).
-	screening *shard.Screening
+	screening *apply.Screening
 	// withheld says that it is a commit for a tenant that did not exist when it was admitted. See admitCommit.
 	withheld bool
 	// inquired says that a read's mark was strange, and has been asked after.

@@ -4,7 +4,9 @@ import (
 	"tidewell.dev/homeport/internal/core/raft/replica"
 	"tidewell.dev/homeport/internal/core/region/directory"
 	"tidewell.dev/homeport/internal/core/shard"
+	"tidewell.dev/homeport/internal/core/shard/cache"
 	"tidewell.dev/homeport/internal/core/shard/mirror"
+	"tidewell.dev/homeport/internal/core/shard/reads"
 	"tidewell.dev/homeport/internal/machine"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
@@ -112,7 +114,7 @@ func (r *reader) readHere(j *job, s *shard.Shard) {
 		}
 	}
 	if refusal := s.Refusal(j.GetRequest()); refusal != nil {
-		r.consider(j, s, refusal.Response(), shard.Unfit) // a refusal must cost less than an answer
+		r.consider(j, s, refusal.Response(), reads.Unfit) // a refusal must cost less than an answer
 		return
 	}
 	if j.GetRequest().GetShardChanges().IsProbe() {
@@ -133,29 +135,29 @@ func (r *reader) passFromBehind(j *job, s *shard.Shard) {
 	r.relay.pass(j, s, refusal)
 }
 
-func (r *reader) consider(j *job, s *shard.Shard, response *pb.Response, answer shard.Answer) {
-	doubtful := answer == shard.Doubtful || answer == shard.Provisional && !s.Status().Leading
+func (r *reader) consider(j *job, s *shard.Shard, response *pb.Response, answer reads.Answer) {
+	doubtful := answer == reads.Doubtful || answer == reads.Provisional && !s.Status().Leading
 	switch {
 	case r.inquireFirst(j, s, response):
 	case deniesTenant(response) && j.confirmed == 0:
 		r.readLatest(j, s)
-	case answer == shard.Early && j.source == remoteRegion && j.confirmed == 0:
+	case answer == reads.Early && j.source == remoteRegion && j.confirmed == 0:
 		r.jobs.decline(j, response) // A busy follower is a moment behind, and the asker has done its waiting. It turns to the leader.
-	case answer == shard.Early:
+	case answer == reads.Early:
 		r.considerEarly(j, s, response)
-	case answer == shard.Keyless:
+	case answer == reads.Keyless:
 		r.inquireKeyless(j, s, response)
-	case answer == shard.Provisional && r.fence.Unconfirmed():
+	case answer == reads.Provisional && r.fence.Unconfirmed():
 		r.jobs.refuse(j, pb.Errorf(pb.Code_CODE_NOT_CAUGHT_UP, "%s has no lease, so cannot say whether its takeover stands; try again, or read in %s",
 			r.region.Name(), r.region.Other().Name()))
-	case answer == shard.Damaged:
+	case answer == reads.Damaged:
 		r.considerDamaged(j, s, response)
-	case j.source == remoteRegion && (doubtful && j.confirmed == 0 || answer == shard.Unfit):
+	case j.source == remoteRegion && (doubtful && j.confirmed == 0 || answer == reads.Unfit):
 		r.jobs.decline(j, response)
 	case doubtful && j.hops == 0 && j.source == client && s.Status().Leader != "":
 		r.relay.pass(j, s, fallbackFor(j, response))
-	case answer == shard.Outdated && r.remote.passRemote(j, fallbackFor(j, response)):
-	case answer == shard.Unfit:
+	case answer == reads.Outdated && r.remote.passRemote(j, fallbackFor(j, response)):
+	case answer == reads.Unfit:
 		r.considerUnfit(j, s, response)
 	default:
 		r.jobs.respond(j, response)
@@ -212,7 +214,7 @@ func (r *reader) queueRead(j *job, s *shard.Shard) {
 		response.Unconfirmed = !r.fence.granted(s) || !r.fence.covers(found.terms, r.fence.lease.Standing())
 		if response.Unconfirmed && deniesCaller(response) {
 			response, answer = pb.Errorf(pb.Code_CODE_NOT_CAUGHT_UP, "%s may have been taken over, so cannot say whose the tenant is; try again, or read in %s",
-				r.region.Name(), r.region.Other().Name()).Response(), shard.Unfit
+				r.region.Name(), r.region.Other().Name()).Response(), reads.Unfit
 		}
 		r.consider(j, s, response, answer)
 	}
@@ -231,6 +233,6 @@ func (r *reader) queueRead(j *job, s *shard.Shard) {
 // finding is what a replica said to a request, and under which terms.
 type finding struct {
 	response *pb.Response
-	answer   shard.Answer
-	terms    shard.Terms
+	answer   reads.Answer
+	terms    cache.Terms
 }

@@ -25,8 +25,10 @@ import (
 	"tidewell.dev/homeport/internal/core/region/directory"
 	"tidewell.dev/homeport/internal/core/region/lease"
 	"tidewell.dev/homeport/internal/core/shard"
+	"tidewell.dev/homeport/internal/core/shard/cache"
 	"tidewell.dev/homeport/internal/core/shard/mirror"
 	"tidewell.dev/homeport/internal/core/shard/ownership"
+	"tidewell.dev/homeport/internal/core/shard/reads"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 	"tidewell.dev/homeport/internal/core/storage/compression"
 	"tidewell.dev/homeport/internal/limits"
@@ -79,8 +81,8 @@ type Router struct {
 
 	// This node's shards share these.
 	library      compression.Library
-	tenantMemory shard.TenantMemory
-	moments      *shard.Moments
+	tenantMemory cache.TenantMemory
+	moments      *reads.Moments
 
 	// What every part may rely on.
 	local localReplicas
@@ -115,7 +117,7 @@ func New(m machine.Machine, shards int, parts Parts) *Router {
 	r.tenantMemory.Bytes = parts.TenantCacheBytes
 	r.library.Bytes = parts.TenantCacheBytes / 2
 	deadlines, passedBytes := machine.NewDeadlines(m), max(parts.PassedBytes, leastPassedBytes)
-	r.moments = shard.NewMoments(m, passedBytes)
+	r.moments = reads.NewMoments(m, passedBytes)
 
 	r.local = localReplicas{shards: make([]atomic.Pointer[shard.Shard], shards), leaders: make([]string, shards)}
 	r.fence = fence{m: m, region: r.region, lease: r.Lease}

@@ -2,10 +2,11 @@ package router
 
 import (
 	"tidewell.dev/homeport/internal/core/shard"
+	"tidewell.dev/homeport/internal/core/shard/apply"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
-// screen has a worker rehearse a write that the previous release's rules might wrongly make (shard/screening.go). A
+// screen has a worker rehearse a write that the previous release's rules might wrongly make (shard/apply/ledger_screening.go). A
 // refusal is then answered without an entry, so it needs a barrier before the read, and the lease after it.
 func (w *writer) screen(j *job, s *shard.Shard) {
 	s.Barrier(func(err error) {
@@ -17,7 +18,7 @@ func (w *writer) screen(j *job, s *shard.Shard) {
 			return
 		}
 		request := j.GetRequest().CloneVT() // The job may end while the worker reads.
-		var found shard.Screening
+		var found apply.Screening
 		allowed := func() bool {
 			found = s.Screen(request)
 			return found.Refusal == nil

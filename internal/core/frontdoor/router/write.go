@@ -9,6 +9,7 @@ import (
 	"tidewell.dev/homeport/internal/core/raft/admission"
 	"tidewell.dev/homeport/internal/core/region/lease"
 	"tidewell.dev/homeport/internal/core/shard"
+	"tidewell.dev/homeport/internal/core/shard/apply"
 	"tidewell.dev/homeport/internal/core/shard/mirror"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 	"tidewell.dev/homeport/internal/limits"
@@ -65,7 +66,7 @@ func (w *writer) write(j *job) {
 		w.jobs.later(j, pb.Errorf(pb.Code_CODE_UNAVAILABLE, "the shard's leader is about to stop; try again"))
 		return
 	}
-	if e := shard.Unwritable(s.ShardState()); e != nil {
+	if e := apply.Unwritable(s.ShardState()); e != nil {
 		w.hesitate(j, e, w.fence.soonConfirmed(s))
 		return
 	}
@@ -123,7 +124,7 @@ func (w *writer) forward(j *job, s *shard.Shard, epoch uint64, looked bool) {
 	case (stale || !linked) && !looked && s.MayRemember(commit.GetTenant(), commit.GetIdempotencyKey()):
 		w.lookForRepeat(j, s, epoch)
 	case stale && commit.GetIdempotencyKey() == "": // only the owner is sure to know a key
-		w.jobs.refuse(j, shard.StaleEpoch(commit.Epoch, epoch, other))
+		w.jobs.refuse(j, apply.StaleEpoch(commit.Epoch, epoch, other))
 	case j.hops > 0 && w.mirror.Silence(s.ID, j.entered()) >= limits.RemoteRetryWait || !linked && !w.lease.Standing().LinkUp:
 		w.jobs.refuse(j, w.errOwnerUnreachable(request))
 	case !linked:

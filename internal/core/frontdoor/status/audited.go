@@ -30,7 +30,7 @@ func (r *Region) SetQuota(actor string, request *pb.Request, reply func(*pb.Resp
 	})
 }
 
-// PutCredential ties a tenant's secret to the tenant that has the name now (shard/scope.go). If none has, nothing
+// PutCredential ties a tenant's secret to the tenant that has the name now (shard/rules/scope.go). If none has, nothing
 // tells whose tenant will get the name, so the secret is refused.
 func (r *Region) PutCredential(actor string, request *pb.Request, reply func(*pb.Response)) {
 	request = request.CloneVT()

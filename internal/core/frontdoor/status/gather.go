@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"slices"
 
-	"tidewell.dev/homeport/internal/core/shard"
+	"tidewell.dev/homeport/internal/core/shard/reads"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
@@ -68,7 +68,7 @@ func (r *Region) Digest(actor string, request *pb.Request, reply func(*pb.Respon
 		for _, response := range responses {
 			digests = append(digests, response.GetDigest())
 		}
-		reply(&pb.Response{Unconfirmed: anyUnconfirmed(responses), Body: &pb.Response_Digest{Digest: shard.CombineDigests(digests)}})
+		reply(&pb.Response{Unconfirmed: anyUnconfirmed(responses), Body: &pb.Response_Digest{Digest: reads.CombineDigests(digests)}})
 	})
 }
 

@@ -7,6 +7,8 @@ import (
 	"strconv"
 
 	"tidewell.dev/homeport/internal/core/shard"
+	"tidewell.dev/homeport/internal/core/shard/apply"
+	"tidewell.dev/homeport/internal/core/shard/reads"
 	"tidewell.dev/homeport/internal/limits"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
@@ -16,7 +18,7 @@ func (r *Region) ListLosses(actor string, request *pb.Request, reply func(*pb.Re
 	q := request.GetListLosses()
 	first, err := strconv.ParseUint(cmp.Or(q.Cursor, "0"), 10, 64)
 	if err != nil {
-		reply(shard.BadCursor().Response())
+		reply(reads.BadCursor().Response())
 		return
 	}
 	r.gather(actor, request, reply, func(responses []*pb.Response) {
@@ -47,7 +49,7 @@ func (r *Region) ClearLosses(actor string, request *pb.Request, reply func(*pb.R
 	for _, id := range request.GetClearLosses().GetIds() {
 		number, ok := shard.OfLoss(id)
 		if !ok || int(number) >= r.Shards {
-			reply(shard.NoSuchLoss(id).Response())
+			reply(apply.NoSuchLoss(id).Response())
 			return
 		}
 		byShard[number] = append(byShard[number], id)

@@ -6,7 +6,7 @@ import (
 	"strconv"
 	"strings"
 
-	"tidewell.dev/homeport/internal/core/shard"
+	"tidewell.dev/homeport/internal/core/shard/reads"
 	"tidewell.dev/homeport/internal/limits"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
@@ -29,7 +29,7 @@ type paging[T interface{ SizeVT() int }] struct {
 func (p *paging[T]) start(cursor string, limit uint32) {
 	number, inner, _ := strings.Cut(cmp.Or(cursor, "0"), ".")
 	if id, err := strconv.ParseUint(number, 10, 32); err != nil || int(id) >= p.region.Shards {
-		p.reply(shard.BadCursor().Response())
+		p.reply(reads.BadCursor().Response())
 	} else {
 		p.fill(uint32(id), inner, limits.Page(limit))
 	}

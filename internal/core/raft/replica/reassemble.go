@@ -29,7 +29,7 @@ import (
 //  2. It appends a marker to the log, and replaces its own keys with the replica. The others get that as a snapshot.
 //  3. Each applies the log from the checkpoint to the marker. The state machine knows the holes, and does without them.
 //  4. The marker tells the state machine that its state is fit only to be handed over. A shard then gives way to the
-//     other region, has its unsent writes filed in the ledger, and is re-seeded (shard/reassembled.go).
+//     other region, has its unsent writes filed in the ledger, and is re-seeded (shard/apply/damage_reassembled.go).
 //
 // A reassembled state is not the group's until the marker is committed, and answers nobody before that. If a disk
 // recovers and another leader overwrites the marker, the reassembled replica waits for a snapshot. If the marker is
@@ -53,7 +53,7 @@ const (
 )
 
 // marksReassembled has the store mark every page of reassembled keys, by whichever way they are saved. Damage may leave
-// nothing else that says so, and a record that lay in a hole would then be taken for deleted (shard/lost_deletes.go).
+// nothing else that says so, and a record that lay in a hole would then be taken for deleted (shard/reads/rescue_deletes.go).
 func marksReassembled(key, value []byte) (marked, decides bool) {
 	applied := &replicapb.Applied{}
 	if !bytes.Equal(key, GroupID(engine.SpaceOf(key)).appliedKey()) || applied.UnmarshalVT(value) != nil {

@@ -8,13 +8,13 @@ import (
 	"time"
 
 	"tidewell.dev/homeport/internal/core/region/failover/failoverpb"
-	"tidewell.dev/homeport/internal/core/shard"
+	"tidewell.dev/homeport/internal/core/shard/reads"
 	"tidewell.dev/homeport/internal/limits"
 	"tidewell.dev/homeport/internal/machine"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
-// A deletion has its shard condemn the tenant, and the shards of both regions do the rest (shard/deletions.go). The
+// A deletion has its shard condemn the tenant, and the shards of both regions do the rest (shard/apply/deletions.go). The
 // operation only asks how far they have come: until no replica shows the tenant, and then until no file holds it.
 // If its shard forgets the order meanwhile, it gives it again.
 
@@ -69,7 +69,7 @@ func (l *leadership) deleteTenant(actor string, r *pb.DeleteTenantRequest, reply
 				reply(refusal.Response())
 				return
 			}
-			j = l.beginDeletion(actor, tenant, shard.DeletionOf(r))
+			j = l.beginDeletion(actor, tenant, reads.DeletionOf(r))
 		}
 		if refusal := j.noteKey(r.GetIdempotencyKey()); refusal != nil {
 			reply(refusal.Response())
@@ -112,7 +112,7 @@ func (l *leadership) acceptDeletion(j *job, r *pb.DeleteTenantRequest, reply fun
 // the tenant condemned, and a repeat is known in both regions.
 func (l *leadership) confirmDeletion(record *failoverpb.Record, r *pb.DeleteTenantRequest, reply func(*pb.Response)) {
 	step := record.Deletion.CloneVT()
-	step.Request = shard.DeletionOf(r)
+	step.Request = reads.DeletionOf(r)
 	l.condemn(record.Actor, step, func(err *pb.Error) {
 		if err != nil {
 			reply(pb.Unknownf(pb.Code_CODE_UNAVAILABLE, "operation %s deletes the tenant, but its shard has not confirmed "+
@@ -126,7 +126,7 @@ func (l *leadership) confirmDeletion(record *failoverpb.Record, r *pb.DeleteTena
 // lookUp also asks the other region, which may have created the tenant a moment ago.
 func (l *leadership) lookUp(actor string, r *pb.DeleteTenantRequest, done func(*pb.Tenant, *pb.Error)) {
 	ask := func(far bool, answered func(*pb.Response)) {
-		get := &pb.GetTenantRequest{Tenant: r.Tenant, Latest: true, DeletedBy: shard.DeletionOf(r)}
+		get := &pb.GetTenantRequest{Tenant: r.Tenant, Latest: true, DeletedBy: reads.DeletionOf(r)}
 		l.ask(actor, &pb.Request{Far: far, Body: &pb.Request_GetTenant{GetTenant: get}}, answered)
 	}
 	conclude := func(answer *pb.Response) {
@@ -261,7 +261,7 @@ func (j *job) hasUntoldKeys() bool {
 
 func (l *leadership) tellKey(j *job) {
 	d, keys, step := &j.deleting, j.record.IdempotencyKeys, j.record.Deletion.CloneVT()
-	step.Request = shard.DeletionOf(&pb.DeleteTenantRequest{
+	step.Request = reads.DeletionOf(&pb.DeleteTenantRequest{
 		Tenant: step.Tenant, IdempotencyKey: pb.NilIfEmpty(keys[d.keysTold]),
 	})
 	d.asking = true

@@ -13,7 +13,7 @@ import (
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
-// A replay makes one run through the ledger of each shard, a step at a time (shard/bulk_replay.go). The router takes
+// A replay makes one run through the ledger of each shard, a step at a time (shard/apply/ledger_bulk_replay.go). The router takes
 // each step to the region that owns the tenant which the run has reached, so a move makes it miss nothing.
 //
 // The runs are saved a few times a second, and a later leader repeats the steps since. A takeover may strand replays

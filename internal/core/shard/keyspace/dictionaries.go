@@ -140,7 +140,7 @@ func (s *Source) AwaitsDictionary(tenant string, id compression.ID) bool {
 }
 
 // meetLostDictionary fails a read. A command must go on, and refuses whatever it would decide on such a document, as it
-// does for a lost item (shard/lostitems.go).
+// does for a lost item (shard/damage_items.go).
 func (s *Source) meetLostDictionary(tenant string, id compression.ID) {
 	s.MetHidden, s.MetLostDictionary = true, true
 	if s.Applying == nil {

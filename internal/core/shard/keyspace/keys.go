@@ -13,7 +13,7 @@ import (
 // snapshot can seed the other.
 //
 // A shard has two banks, each a range of keys with room for every table. One is in use. The other is empty, except
-// while a re-seed stages the other region's snapshot there, or keeps the old keys there (shard/staging.go). The shard's
+// while a re-seed stages the other region's snapshot there, or keeps the old keys there (shard/apply/reseed_staging.go). The shard's
 // state, which says which is which, lies outside both.
 type Keys struct {
 	Prefix []byte

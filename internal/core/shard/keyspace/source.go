@@ -12,15 +12,15 @@ type Source struct {
 	Keys
 	From         storage.Reader
 	Dictionaries *Dictionaries
-	// Level is the feature level whose rules hold for whatever is decided from these reads (shard/level.go).
+	// Level is the feature level whose rules hold for whatever is decided from these reads (shard/apply/level.go).
 	Level release.Level
-	// Applying is the state, if the reads are a command's (shard/lostitems.go).
+	// Applying is the state, if the reads are a command's (shard/damage_items.go).
 	Applying *shardpb.State
 	// JudgingListed has a listing's reads go by the notes of items, as a command's do.
 	JudgingListed bool
 	// MetHidden says that a read has taken an item that has a note for missing.
 	MetHidden bool
-	// LostDictionaries are those that a command does without (shard/lost_dictionaries.go).
+	// LostDictionaries are those that a command does without (shard/reads/damage.go).
 	LostDictionaries []uint64
 	// MetLostDictionary says that a document has been read as empty, since its dictionary is one of those, or a re-seed
 	// went without it.

@@ -20,7 +20,7 @@ type WatchMemo struct {
 }
 
 // LoadOps gives a stored item its operations, if it lacks them. It must not be stored again afterwards.
-// If a re-seed has gone without that part (shard/lacking.go), the item is left with none, and is marked as incomplete.
+// If a re-seed has gone without that part (shard/apply/damage_lacking.go), the item is left with none, and is marked as incomplete.
 func (s *Reader) LoadOps(item *shardpb.Item) {
 	if !HasOps(item.Write) && !IsCreation(item) && !item.Emptied {
 		if !s.Load(s.ItemPart(NameOf(item), keyspace.PartOps), item.Write) { // decoding adds to what a message has

@@ -6,6 +6,7 @@ import (
 
 	"tidewell.dev/homeport/internal/core/raft/replica"
 	"tidewell.dev/homeport/internal/core/shard"
+	"tidewell.dev/homeport/internal/core/shard/apply"
 	"tidewell.dev/homeport/internal/core/shard/mirror/mirrorpb"
 	"tidewell.dev/homeport/internal/core/shard/ownership"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
@@ -41,7 +42,7 @@ func (s *stream) hello(isReply bool) *mirrorpb.Hello {
 		LostItsDisks: s.lostItsDisks(), MayHaveLostItsDisks: !s.knowsWhetherNew() && s.shard.ShardState().Hollow,
 		Standing: s.standing(),
 		History:  s.shard.History(),
-		Losses:   shard.MergeLosses(nil, s.shard.State().Losses), // a replica, since the hello is encoded later
+		Losses:   apply.MergeLosses(nil, s.shard.State().Losses), // a replica, since the hello is encoded later
 	}
 }
 
@@ -82,7 +83,7 @@ func (s *stream) hearHello(from *peer, h *mirrorpb.Hello, sent dating) {
 	s.recordRestart(peerShard, h.History)
 	reconcile := &shardpb.Reconcile{PeerShard: peerShard, Echo: h.Echo, UndoLost: s.shard.UndoLost()}
 	reconcile.OldLeaseMayRun = !s.mirror.lease.PredecessorsExpired(h.Founding)
-	reconcile.LongBehind = s.beforeRestart.at == 0 || s.m.Now().Sub(s.beforeRestart.at) >= shard.LongBehind
+	reconcile.LongBehind = s.beforeRestart.at == 0 || s.m.Now().Sub(s.beforeRestart.at) >= apply.LongBehind
 	reconcile.MayHaveTakenOver = s.mayHaveTakenOver(peerShard)
 	reconcile.KnownEpochBumps = max(s.mirror.lease.Standing().EpochBumps, s.mirror.lease.AgreedEpochBumps())
 	reconcile.PeerStanding, reconcile.Word = s.weigh(h.Standing), s.recoveryWord()
@@ -90,10 +91,10 @@ func (s *stream) hearHello(from *peer, h *mirrorpb.Hello, sent dating) {
 	served, known := s.hasServed(), s.knowsWhetherNew()
 	reconcile.HasServed = (served || h.LostItsDisks || peerShard.StartedAfresh) && a.Hollow
 	s.holdReseedForEpochBump(reconcile)
-	s.noteJudgement(shard.Judge(s.shard.State(), reconcile), peerShard)
+	s.noteJudgement(apply.Judge(s.shard.State(), reconcile), peerShard)
 	verdict := s.judgement.Verdict
 	learns := verdict == ownership.CarryOn && s.lacksRecovery()
-	if (!known || h.MayHaveLostItsDisks) && shard.StartsAfresh(a, peerShard, verdict) {
+	if (!known || h.MayHaveLostItsDisks) && apply.StartsAfresh(a, peerShard, verdict) {
 		verdict = ownership.CarryOn // it would start as new, and only the directories can say whether it is
 	}
 	if (verdict != ownership.CarryOn || learns) && !s.reconciling {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"tidewell.dev/homeport/internal/core/shard"
+	"tidewell.dev/homeport/internal/core/shard/apply"
 	"tidewell.dev/homeport/internal/core/shard/mirror/mirrorpb"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 	"tidewell.dev/homeport/internal/machine"
@@ -54,7 +55,7 @@ func (s *stream) heardACopy() bool {
 
 func sameLosses(a, b []*shardpb.LossRecord) bool {
 	return slices.EqualFunc(a, b, func(a, b *shardpb.LossRecord) bool {
-		return a.GetLoss().GetId() == b.GetLoss().GetId() && shard.CompareLossVersions(a, b) == 0
+		return a.GetLoss().GetId() == b.GetLoss().GetId() && apply.CompareLossVersions(a, b) == 0
 	})
 }
 
@@ -64,7 +65,7 @@ func (s *stream) mergeLosses() {
 	if s.mergingLosses || !slices.ContainsFunc(ours, s.mayDate) && s.lossesShared() && downtime == nil {
 		return
 	}
-	merged := shard.MergeLosses(ours, slices.Concat(s.peerLosses, downtime))
+	merged := apply.MergeLosses(ours, slices.Concat(s.peerLosses, downtime))
 	for i, record := range merged {
 		if s.mayDate(record) {
 			merged[i] = s.dated(record)
@@ -143,6 +144,6 @@ func (s *stream) dated(record *shardpb.LossRecord) *shardpb.LossRecord {
 		age := s.m.Now().Sub(m.at)
 		window.FromUnixMs = now.Add(-age - age/50 - time.Millisecond).UnixMilli() // clocks drift by 1% each way
 	}
-	shard.EndWindow(window, now.UnixMilli())
+	apply.EndWindow(window, now.UnixMilli())
 	return record
 }

@@ -3,7 +3,7 @@ package mirror
 import (
 	"google.golang.org/protobuf/proto"
 
-	"tidewell.dev/homeport/internal/core/shard"
+	"tidewell.dev/homeport/internal/core/shard/apply"
 	"tidewell.dev/homeport/internal/core/shard/ownership"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 	"tidewell.dev/homeport/internal/limits"
@@ -15,7 +15,7 @@ const waitShowsAfter = 5 * helloPeriod
 
 // meeting is what came of the peer shard's last hello.
 type meeting struct {
-	judgement shard.Judgement
+	judgement apply.Judgement
 	// waitingSince is when the shard began to await the word that it now awaits, if any.
 	waitingSince machine.Instant
 	peerSide     uint64
@@ -46,7 +46,7 @@ func (s *stream) weigh(peer *shardpb.PeerStanding) *shardpb.PeerStanding {
 	}
 }
 
-func (s *stream) noteJudgement(j shard.Judgement, peerShard *ownership.ShardState) {
+func (s *stream) noteJudgement(j apply.Judgement, peerShard *ownership.ShardState) {
 	if j.AwaitsChoice != s.judgement.AwaitsChoice || j.AwaitsRecovery != s.judgement.AwaitsRecovery {
 		s.waitingSince = s.m.Now()
 	}

@@ -31,7 +31,7 @@ import (
 //
 // Either shard may change its leader in the cut, so all that the sender needs is in its shard's state. The seal's key derives from the
 // receiver's token key and possible losses, which came over the link. The inbox key was recorded with the move, and again with each confirmation.
-// A receipt tells the present one. That was drawn to shut out other histories of the sender (shard/takeover.go), so
+// A receipt tells the present one. That was drawn to shut out other histories of the sender (shard/apply/takeover.go), so
 // only the one that it was drawn for may use it.
 //
 // A receiver that restarts in the cut on disks that may be old has a new seal, so that no held parcel opens. Searches

@@ -5,7 +5,7 @@ import (
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 )
 
-// purging is what a leader keeps of its shard's purges (shard/purge.go). Its successor may have a count recorded again.
+// purging is what a leader keeps of its shard's purges (shard/apply/purge.go). Its successor may have a count recorded again.
 type purging struct {
 	auditing bool
 	// audited has, by tenant, the writes that the audit trail has counted, and the shard has not been told so.

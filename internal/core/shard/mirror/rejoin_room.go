@@ -7,6 +7,7 @@ import (
 	"tidewell.dev/homeport/internal/alarm"
 	"tidewell.dev/homeport/internal/core/raft/replica"
 	"tidewell.dev/homeport/internal/core/shard"
+	"tidewell.dev/homeport/internal/core/shard/apply"
 	"tidewell.dev/homeport/internal/core/shard/ownership"
 	"tidewell.dev/homeport/internal/limits"
 	"tidewell.dev/homeport/internal/machine"
@@ -58,7 +59,7 @@ func (mr *Mirror) watchRejoinRoom() {
 
 // entriesToUndo returns how many entries the shard's next step may undo, which is zero if it must wait.
 func (s *stream) entriesToUndo() uint32 {
-	entries := cmp.Or(s.mirror.config.UndoStepEntries, shard.UndoStepEntries)
+	entries := cmp.Or(s.mirror.config.UndoStepEntries, apply.UndoStepEntries)
 	if s.shard.ToUndo() == 0 {
 		return entries
 	}

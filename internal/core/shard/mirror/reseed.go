@@ -9,6 +9,7 @@ import (
 	"tidewell.dev/homeport/internal/core/shard"
 	"tidewell.dev/homeport/internal/core/shard/mirror/mirrorpb"
 	"tidewell.dev/homeport/internal/core/shard/ownership"
+	"tidewell.dev/homeport/internal/core/shard/reads"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 	"tidewell.dev/homeport/internal/limits"
 	"tidewell.dev/homeport/internal/machine"
@@ -186,7 +187,7 @@ func (s *stream) salvage(term uint64, origin pb.Region, first uint64) {
 }
 
 // salvageWithout hands over the next few entries.
-func (s *stream) salvageWithout(lost shard.LostValues, term uint64, origin pb.Region, first uint64) {
+func (s *stream) salvageWithout(lost reads.LostValues, term uint64, origin pb.Region, first uint64) {
 	var salvage *shardpb.Salvage
 	var ok bool
 	var lostEntries *shardpb.Command

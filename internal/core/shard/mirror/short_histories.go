@@ -13,7 +13,7 @@ import (
 // historiesWait is how long a page of histories gets, before it is begun again.
 const historiesWait = 5 * time.Second
 
-// historyPass is a leader's search for what shard/short_histories.go mends. There is one after each rejoin.
+// historyPass is a leader's search for what shard/apply/earlier_releases.go mends. There is one after each rejoin.
 type historyPass struct {
 	// strandings counts those that the outbox had when the pass began.
 	strandings int

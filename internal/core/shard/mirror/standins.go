@@ -6,6 +6,7 @@ import (
 
 	"tidewell.dev/homeport/internal/alarm"
 	"tidewell.dev/homeport/internal/core/shard"
+	"tidewell.dev/homeport/internal/core/shard/apply"
 	"tidewell.dev/homeport/internal/core/shard/ownership"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 	"tidewell.dev/homeport/internal/machine"
@@ -20,7 +21,7 @@ const (
 	mostSetAside = 1024
 )
 
-// standIns is how the leader of a re-seeded shard replaces its stand-ins, once some replica has their records. See shard/standins.go.
+// standIns is how the leader of a re-seeded shard replaces its stand-ins, once some replica has their records. See shard/reads/damage_stand_ins.go.
 type standIns struct {
 	restoring   bool // a step is under way
 	passEndedAt machine.Instant
@@ -71,7 +72,7 @@ func (s *stream) restoreStandIns() {
 	s.restoring = true
 	s.mirror.readers.read(func() { lost, cursor, seenAll = s.shard.StandIns(cursor) }, func() {
 		s.pass.cursor, s.pass.anyLeft = cursor, s.pass.anyLeft || !seenAll || len(lost) > 0
-		s.pass.mayLackItems = s.pass.mayLackItems || !seenAll || slices.ContainsFunc(lost, shard.IsItem)
+		s.pass.mayLackItems = s.pass.mayLackItems || !seenAll || slices.ContainsFunc(lost, apply.IsItem)
 		s.pass.partial = s.pass.partial || !seenAll
 		s.pass.inDoubt = s.pass.inDoubt || !s.shard.Status().Ready
 		if len(lost) == 0 || s.ended {
@@ -110,7 +111,7 @@ func (s *stream) endRestoreStep(restore *shardpb.Restore) {
 	}
 }
 
-// setItemsAside proposes that for the items of the ledger that have been written off, and reports whether there were any. See shard/lostitems.go.
+// setItemsAside proposes that for the items of the ledger that have been written off, and reports whether there were any. See shard/damage_items.go.
 func (s *stream) setItemsAside() bool {
 	if s.shard.ShardState().Phase > ownership.Phase_PHASE_UNDOING {
 		return false
@@ -141,7 +142,7 @@ func (s *stream) setItemsAside() bool {
 		for _, item := range fresh {
 			still[string(item.Key)] = true
 		}
-		if slices.ContainsFunc(fresh, shard.IsItem) {
+		if slices.ContainsFunc(fresh, apply.IsItem) {
 			s.hasAllItems, s.pass.mayLackItems = false, true
 		}
 	})

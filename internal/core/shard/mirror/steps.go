@@ -2,6 +2,7 @@ package mirror
 
 import (
 	"tidewell.dev/homeport/internal/core/shard"
+	"tidewell.dev/homeport/internal/core/shard/apply"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 )
 
@@ -30,10 +31,10 @@ func (mr *Mirror) takeStep() {
 	}
 	command := s.nextStep(mr.config.UndoStepEntries)
 	s.nextStep = nil
-	turns.Begin(shard.UndoStepEntries)
+	turns.Begin(apply.UndoStepEntries)
 	s.shard.Propose(command, func(r shard.Result) {
 		s.stepped(r) // first, so that its next step can have the next turn
-		turns.End(shard.UndoStepEntries)
+		turns.End(apply.UndoStepEntries)
 	})
 }
 

@@ -7,6 +7,7 @@ import (
 	"tidewell.dev/homeport/internal/core/region/failover"
 	"tidewell.dev/homeport/internal/core/region/lease"
 	"tidewell.dev/homeport/internal/core/shard"
+	"tidewell.dev/homeport/internal/core/shard/apply"
 	"tidewell.dev/homeport/internal/core/shard/ownership"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 	"tidewell.dev/homeport/internal/limits"
@@ -220,7 +221,7 @@ func (s *stream) holdReseedForEpochBump(m *shardpb.Reconcile) {
 		counted = a.Outbox.EpochBumps // it raises first, since its next leader may have an older standing
 	}
 	switch now := s.m.Now(); {
-	case counted >= agreed || shard.Judge(s.shard.State(), m).Verdict != ownership.TakeOver:
+	case counted >= agreed || apply.Judge(s.shard.State(), m).Verdict != ownership.TakeOver:
 		s.reseedHeldSince = 0
 	case s.reseedHeldSince == 0:
 		s.reseedHeldSince = now

@@ -483,7 +483,7 @@ type ShardState struct {
 	// It has taken over on an operator's word that gave up whatever only the peer shard has, and that takeover is open.
 	GaveUpPeer bool      `protobuf:"varint,563,opt,name=gave_up_peer,json=gaveUpPeer,proto3" json:"gave_up_peer,omitempty"`
 	Recovery   *Recovery `protobuf:"bytes,564,opt,name=recovery,proto3" json:"recovery,omitempty"`
-	// The survivor of the last takeover that is in force here, until it has claimed every tenant. See shard/claims.go.
+	// The survivor of the last takeover that is in force here, until it has claimed every tenant. See shard/apply/handover_claims.go.
 	Claimant homeportv1.Region `protobuf:"varint,620,opt,name=claimant,proto3,enum=homeport.v1.Region" json:"claimant,omitempty"`
 	// Where the outbox ended when the fork of this region's last takeover closed. It is zero below level 4. See safety.go.
 	ForkClosedAt  uint64 `protobuf:"varint,1520,opt,name=fork_closed_at,json=forkClosedAt,proto3" json:"fork_closed_at,omitempty"`

@@ -32,7 +32,7 @@ func (a *Audit) findDictionary(tenant string, id compression.ID) []byte {
 }
 
 // auditCompressedCommands sets aside the commands that made no known entry, and need a dictionary that the group may
-// lack. They would be rescued from the Raft log (shard/rescue.go), but by then these keys are gone.
+// lack. They would be rescued from the Raft log (shard/reads/rescue.go), but by then these keys are gone.
 func (a *Audit) auditCompressedCommands(proposals []replica.Proposal) {
 	here, known := a.own.Region, maps.Clone(a.foundRequests)
 	a.WritesIn(here, a.own.Outbox.Trimmed+1, func(_ uint64, e *shardpb.Entry) { known[ledger.RequestOf(e)] = true })

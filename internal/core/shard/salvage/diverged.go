@@ -11,7 +11,7 @@ import (
 // A replica that led after it had diverged (replica/divergence.go) may have acknowledged writes that the others
 // refused. Its outbox then has other entries than its group's at the same places, so a place proves nothing. It sets
 // aside every write of its region that it can still tell, with no incarnation. The leader judges those by what they
-// wrote (shard/diverged.go). It also lists a possible loss, since a delete may have left no trace.
+// wrote (shard/reads/rescue_diverged.go). It also lists a possible loss, since a delete may have left no trace.
 
 func (a *Audit) auditDiverged() {
 	logs := a.withLogs(&shardpb.Entry{})

@@ -1,5 +1,5 @@
 // Package salvage reads a stale or damaged replica's keys, and yields what its group lacks as items for the ledger.
-// It changes no key. The group's leader judges each item again as it files it (shard/rescue.go).
+// It changes no key. The group's leader judges each item again as it files it (shard/reads/rescue.go).
 //
 // An Audit compares the replica's two logs with the group's (coverage.go), and takes each missing write from the best
 // place that still has it:

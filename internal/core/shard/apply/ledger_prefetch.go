@@ -1,0 +1,73 @@
+package apply
+
+import (
+	"slices"
+
+	"tidewell.dev/homeport/internal/core/shard/shardpb"
+	"tidewell.dev/homeport/internal/core/storage"
+)
+
+// Items are filed in the order of a log, and replayed in that of their tenants. So in a ledger that outgrows memory
+// each replay would wait for the disk twice, for its item and for its record, and the other region once. The worker
+// that waits is the one that applies clients' writes.
+
+// ItemsPrefetched is as many as the store fetches of one range.
+const ItemsPrefetched = 128
+
+// prefetch waits for the disk once, for all that add names. It does nothing while reads find what they need in memory.
+func (c *Change) prefetch(add func(*storage.Space, *storage.Prefetch)) {
+	space := c.Shard.Group.Store()
+	if p := space.Store().NewPrefetch(); p != nil {
+		p.Urgent = c.Trial == nil
+		add(space, p)
+		p.Run()
+	}
+}
+
+// scanPrefetching is scan for a caller that expects to visit so many keys.
+func (c *Change) scanPrefetching(start, end []byte, expected int, visit func(key, value []byte) bool) {
+	for start != nil && c.Err == nil {
+		from, left := start, ItemsPrefetched
+		if expected > 0 {
+			left = min(left, expected)
+		}
+		expected -= left
+		c.prefetch(func(space *storage.Space, p *storage.Prefetch) { space.PrefetchRange(p, from, end, left, false) })
+		start = nil
+		c.Scan(from, end, func(key, value []byte) bool {
+			more := visit(key, value)
+			left--
+			if more && left == 0 {
+				start = slices.Concat(key, []byte{0})
+			}
+			return more && left > 0
+		})
+	}
+}
+
+// prefetchRecordsOf is for those that some items write. It leaves any error for their replays to meet.
+func (c *Change) prefetchRecordsOf(names [][]byte) {
+	c.prefetch(func(space *storage.Space, p *storage.Prefetch) {
+		s := c.Apart()
+		for _, name := range names {
+			var item shardpb.Item
+			s.Load(s.Item(name), &item)
+			for _, op := range item.Write.GetOps() {
+				space.PrefetchKey(p, c.Record(item.Write.Tenant, op.Key))
+			}
+		}
+	})
+}
+
+// prefetchResolved is for the items that some entries of the other region close.
+func (c *Change) prefetchResolved(entries [][]byte) {
+	c.prefetch(func(space *storage.Space, p *storage.Prefetch) {
+		for _, raw := range entries {
+			var e shardpb.Entry
+			_ = e.UnmarshalVTUnsafe(raw) // The inbox will say what is wrong.
+			for _, r := range e.Resolutions {
+				space.PrefetchKey(p, c.Item(r.Item))
+			}
+		}
+	})
+}

@@ -1,0 +1,95 @@
+package apply
+
+import (
+	"bytes"
+
+	"tidewell.dev/homeport/internal/core/shard/ledger"
+	"tidewell.dev/homeport/internal/core/shard/rules"
+	"tidewell.dev/homeport/internal/core/shard/shardpb"
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
+
+// Rehearsal runs the code that replays items, over a snapshot, and keeps the changes in memory (cache/trial.go). Whatever
+// foretells a replay asks one, and so has no rules of its own: a summary, an item's conflict, and a leader's screening.
+type Rehearsal struct {
+	*Change
+	Resolver *resolver
+}
+
+// OpenItem returns nil unless the ledger has the item, and it awaits a decision.
+func (h *Rehearsal) OpenItem(name []byte) *shardpb.Item {
+	item := &shardpb.Item{}
+	if !h.Load(h.Item(name), item) || h.Err != nil || item.State != ledger.Open || h.isDoomed(item) {
+		return nil
+	}
+	return item
+}
+
+// Replay makes an open item, or returns why it cannot.
+func (h *Rehearsal) Replay(item *shardpb.Item, force bool) *pb.Error {
+	h.MetHidden = false
+	return h.Resolver.replay(h.Change, item, &shardpb.Resolve{Request: &pb.ResolveRequest{Force: force}})
+}
+
+// CanGoOn reports whether the rehearsal has read all that it needed so far, and has time and memory for another item.
+func (h *Rehearsal) CanGoOn() bool {
+	return h.Err == nil && h.Fetched < BytesReadPerPage && h.Trial.Bytes < h.Shard.TrialBytes
+}
+
+// MostItemsAhead bounds the open items that a page rehearses before its own.
+const MostItemsAhead = 10_000
+
+// Obstacle is a lasting refusal of a replay, as a conflict. It is zero if there is none.
+type Obstacle struct {
+	Conflict pb.StrandedConflict
+	Record   string
+}
+
+// ObstacleIn leaves out a refusal that will pass, and one that is about the tenant, which the verdict names.
+func (c *Change) ObstacleIn(refusal *pb.Error, item *shardpb.Item) Obstacle {
+	if refusal == nil || c.errOtherTenant(item) != nil || !c.current(item.Write.Tenant).Exists() {
+		return Obstacle{}
+	}
+	switch refusal.Code {
+	case pb.Code_CODE_QUOTA_EXCEEDED:
+		return Obstacle{Conflict: rules.ConflictQuota}
+	case pb.Code_CODE_PRECONDITION_FAILED, pb.Code_CODE_TOO_LARGE, pb.Code_CODE_CONFLICT:
+		if len(refusal.Failed) > 0 {
+			return Obstacle{Conflict: rules.ConflictGuard, Record: refusal.Failed[0].Key}
+		}
+		return Obstacle{Conflict: rules.ConflictGuard}
+	default:
+		return Obstacle{}
+	}
+}
+
+// MayBecomeRefused spares plain writes the rehearsal of those before them.
+func (c *Change) MayBecomeRefused(loaded *shardpb.Item) bool {
+	w := loaded.Write
+	return w.Asked != nil || c.current(w.Tenant).Quota.OrDefault(c.DefaultMaxBytes) != 0
+}
+
+// OpenBetween names the open items from one name up to another. It stops once they are more than MostItemsAhead.
+func (h *Rehearsal) OpenBetween(from, to []byte) (names [][]byte) {
+	h.Scan(h.Item(from), h.Item(to), func(key, value []byte) bool {
+		var outline shardpb.ItemOutline
+		h.Check(outline.UnmarshalVTUnsafe(value))
+		if outline.State == ledger.Open {
+			names = append(names, bytes.Clone(h.Rest(key)))
+		}
+		return h.Err == nil && len(names) <= MostItemsAhead
+	})
+	return names
+}
+
+// DryReplay returns an item with what its replay would be told, and makes nothing. It returns neither unless the item
+// is open.
+func (h *Rehearsal) DryReplay(name []byte, force bool) (*shardpb.Item, *pb.Error) {
+	item := h.OpenItem(name)
+	if item == nil {
+		return nil, nil
+	}
+	h.dry = true
+	defer func() { h.dry = false }()
+	return item, h.Replay(item, force)
+}

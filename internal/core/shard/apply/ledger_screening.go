@@ -1,0 +1,98 @@
+package apply
+
+import (
+	"tidewell.dev/homeport/internal/core/shard/keyspace"
+	"tidewell.dev/homeport/internal/core/shard/ledger"
+	"tidewell.dev/homeport/internal/core/shard/rules"
+	"tidewell.dev/homeport/internal/core/shard/shardpb"
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
+
+// Release 0.3.0 makes two kinds of write that must be refused: an add beneath a condition that fails (rules/ledger_rework.go), and
+// the retry of a write that 0.2.0 let another tenant's commit resolve (rules/ledger_resolves.go). Until an upgrade is finished,
+// replicas must apply commands as that release does. So a leader first rehearses each command that could make such a
+// write, and proposes only what the rehearsal allows.
+
+// itemsScreenedPerStep bounds a step of a bulk replay while it has to be screened.
+const itemsScreenedPerStep = 256
+
+// Screening is what a leader has found out about a request before it proposes that.
+type Screening struct {
+	// Refusal is the request's answer, if it must not be proposed.
+	Refusal *pb.Error
+
+	// Digest names the documents on which a forced replay was rehearsed.
+	Digest string
+	// A step of a bulk replay may take so many items, or has to pass over one.
+	Items    uint32
+	PassOver []byte
+}
+
+func (h *Rehearsal) Screen(request *pb.Request) (found Screening, screened bool) {
+	switch body := request.Body.(type) {
+	case *pb.Request_Commit:
+		found = h.screenCommit(body.Commit)
+	case *pb.Request_ReplayStep:
+		found = h.screenStep(body.ReplayStep)
+	case *pb.Request_Resolve:
+		name, _, _ := ledger.ParseID(body.Resolve.Id)
+		item := h.OpenItem(name)
+		if item == nil || !h.mayBeMisjudged(item) {
+			return Screening{}, true // If the item is damaged, its replay has the same trouble.
+		}
+		found = h.screenReplay(item, body.Resolve)
+	}
+	return found, h.Err == nil
+}
+
+// mayBeMisjudged reports whether 0.3.0 might replay an item that must be refused.
+func (h *Rehearsal) mayBeMisjudged(item *shardpb.Item) bool {
+	h.LoadOps(item)
+	return h.HasDisplaced() || h.AddsUnderCondition(item.Write)
+}
+
+func (h *Rehearsal) screenCommit(r *pb.CommitRequest) Screening {
+	if h.outOfScope(r.Tenant) != nil || h.FindIdempotencyRecord(r.Tenant, r.GetIdempotencyKey()) != nil {
+		return Screening{} // Its answer is decided before the ledger is asked.
+	}
+	return Screening{Refusal: h.Resolver.ledger.judgeResolves(h.Change, r, keyspace.Fingerprint(r.Ops, r.Resolves...))}
+}
+
+// screenReplay ties force to the records that it has seen, since a client may yet write them before the replay.
+func (h *Rehearsal) screenReplay(item *shardpb.Item, r *pb.ResolveRequest) Screening {
+	var found Screening
+	if w := item.Write; r.Force && h.AddsUnderCondition(w) {
+		found.Digest = rules.CurrentDigest(len(w.Ops), func(op int) []byte {
+			return h.Decompress(w.Tenant, keyspace.ParseRecord(h.Get(h.Record(w.Tenant, w.Ops[op].Key))).Compressed)
+		})
+	}
+	h.dry = true
+	found.Refusal = h.Resolver.resolve(h.Change, &shardpb.Resolve{Request: r}, h.Scope).Response.GetError()
+	return found
+}
+
+// screenStep ends a step before the first item that must be refused, and that 0.3.0 might replay.
+func (h *Rehearsal) screenStep(step *pb.ReplayStep) Screening {
+	names, _ := h.itemsOfStep(&shardpb.ReplayClean{Step: step, Items: itemsScreenedPerStep})
+	for i, name := range names {
+		if i > 0 && !h.CanGoOn() {
+			return Screening{Items: uint32(i)}
+		}
+		item := h.OpenItem(name)
+		if item == nil || h.beingDeleted(item.Write.Tenant) {
+			continue
+		}
+		if h.authority(item.Write.Tenant).Owner != h.Here { // The step ends here by itself.
+			return Screening{Items: uint32(i) + 1}
+		}
+		doubtful := h.mayBeMisjudged(item)
+		switch refusal := h.Replay(item, false); {
+		case refusal == nil || !doubtful:
+		case i == 0:
+			return Screening{PassOver: name}
+		default:
+			return Screening{Items: uint32(i)}
+		}
+	}
+	return Screening{Items: uint32(max(len(names), 1))}
+}

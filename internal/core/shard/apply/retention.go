@@ -1,0 +1,99 @@
+package apply
+
+import (
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"tidewell.dev/homeport/internal/core/shard/cache"
+	"tidewell.dev/homeport/internal/core/shard/shardpb"
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
+
+// tick ages the shard and drops what has outlived its use. A shard's age is the sum of what its
+// leaders' monotonic clocks saw, which errs only toward keeping things, whatever the calendar does.
+func (ap *Applier) tick(c *Change, t *shardpb.Tick) {
+	a, state := c.ShardState, c.State
+	if t.Term != a.Term || !a.Readable() {
+		return
+	}
+	c.Restated = true
+	state.AgeMs += t.ElapsedMs
+	state.OwedBytes += t.OwedBytes
+	state.Backlog = t.Backlog.CloneVT()
+	ap.undos.deliver(c, t.Term, t.Delivered)
+	logged := c.addMilestone(t.LoggedBytes)
+	expired := func(m *shardpb.Milestone) bool {
+		return m.AgeMs+t.RetentionMs <= state.AgeMs || logged-m.LoggedBytes > t.WindowBytes
+	}
+	for len(state.Milestones) > 1 && expired(state.Milestones[1]) {
+		state.Milestones = state.Milestones[1:]
+	}
+
+	ap.undos.dropUndos(c)
+	ap.ledger.endWatches(c)
+	if oldest := state.Milestones[0]; expired(oldest) {
+		// An entry's retention counts from its delivery, unless what waited for that is more than the window may hold.
+		through := oldest.Delivered
+		if logged-oldest.LoggedBeforeUndelivered > t.WindowBytes {
+			through = oldest.OutboxEnd
+		}
+		ap.logs.trim(c, c.Here, min(through, ap.undos.unneeded(c)))
+		ap.logs.trim(c, c.Here.Other(), oldest.InboxEnd)
+	}
+	ap.purgeLogs(c)
+	if t.OwedBytes > 0 && state.OwedBytes > t.BudgetBytes && (a.ForkOpen() || t.AbandonsAfterRejoin) {
+		// Only a deposed region is left to be re-seeded. For any other, writes are refused once the disk fills.
+		again := state.DeliveredBeforeAbandoning != nil && c.AfterFirstRelease && a.ForkOpen()
+		state.DeliveredBeforeAbandoning = proto.Uint64(KnownDelivered(state))
+		ap.undos.raiseUndoFloor(c, a.Outbox.End)
+		ap.undos.dropUndos(c)
+		if !again { // Later entries stay for the replay window, or the change feed would be nothing but resets.
+			ap.logs.trim(c, c.Here, a.Outbox.End)
+		}
+	}
+
+	if t.OutboxLost {
+		ap.logs.abandonOutbox(c)
+	}
+
+	c.ageKeys()
+	if state.KeysDue == nil && a.UndoFloor >= state.KeysExpiringAt {
+		c.completeExpiry()
+	}
+	// Idempotency records do not expire while older items are being matched with their retries.
+	unmatched := a.CatchingUp() || state.MatchFrom != nil
+	if c.holdGenerations(); state.AgeMs-state.GenerationBeganMs >= uint64(cache.GenerationAge.Milliseconds()) && !unmatched {
+		c.nextGeneration()
+	}
+	ap.outbox.announceExpiry(c)
+}
+
+// addMilestone notes where the logs end, and returns the bytes that have ever been logged.
+func (c *Change) addMilestone(grownBytes uint64) (logged uint64) {
+	a, state := c.ShardState, c.State
+	m := &shardpb.Milestone{
+		AgeMs: state.AgeMs, OutboxEnd: a.Outbox.End, InboxEnd: a.Inbox.End, LoggedBytes: grownBytes, Delivered: a.UndoFloor,
+	}
+	if n := len(state.Milestones); n > 0 {
+		m.LoggedBytes += state.Milestones[n-1].LoggedBytes
+		m.LoggedBeforeUndelivered = state.Milestones[n-1].LoggedBeforeUndelivered
+	}
+	state.Milestones = append(state.Milestones, m)
+	for _, earlier := range slices.Backward(state.Milestones) {
+		if earlier.OutboxEnd <= m.Delivered {
+			m.LoggedBeforeUndelivered = earlier.LoggedBytes
+			break
+		}
+	}
+	return m.LoggedBytes
+}
+
+// trim does nothing in a reassembled state, since the other region is known to have only what the checkpoints had
+// trimmed. Nor does it in an audit, which needs the entries.
+func (l *logStore) trim(c *Change, origin pb.Region, through uint64) {
+	if log := c.ShardState.Log(origin); through > log.Trimmed && c.holes == nil && !c.ShardState.Damaged && !c.auditing {
+		l.drop(c, c.Log(origin), log.Trimmed, through)
+		log.Trimmed = through
+	}
+}

@@ -1,0 +1,185 @@
+package reads
+
+import (
+	"tidewell.dev/homeport/internal/core/shard/apply"
+	"tidewell.dev/homeport/internal/core/shard/keyspace"
+	"tidewell.dev/homeport/internal/core/shard/ownership"
+	"tidewell.dev/homeport/internal/limits"
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
+
+// This is a shard's part of the change feed. A consumer's place is an entry of each log, which any replica in either
+// region can go on from. The consumer has every tenant as those two prefixes leave it, but for the tenants that a walk
+// has yet to reach. Four rules keep that true:
+//
+//  1. The logs are followed in an order that keeps each tenant's (feed_logs.go, apply/entry.go).
+//  2. Nothing is shown before it is safe from a failover: both regions have it, or it is a survivor's.
+//  3. Where the logs do not lead on, a walk gives every tenant a reset, as of the place (feed_walk.go).
+//  4. A place counts only while its entries are in force. Two logs that share an entry share all before it, and a
+//     takeover strands all that follows its fork offset. So those two entries stand for all that the consumer has had.
+//
+// A tenant whose records cannot be read is left out until they can (feed_damage.go).
+
+var bothLogs = [...]pb.Region{pb.East, pb.West}
+
+// feeding is one read of the feed.
+type feeding struct {
+	*Reading
+	q     *pb.ShardChangesRequest
+	scope *pb.TenantScope
+	place *pb.FeedPlace
+	part  pb.ShardChanges
+	// work is what may yet be read and passed over.
+	work apply.Page
+	// heldUp says that a log waits for the walk to finish a tenant.
+	heldUp bool
+}
+
+const (
+	feedWorkItems = 8192
+	feedWorkBytes = 8 << 20
+)
+
+func (r *Reading) readChanges(q *pb.ShardChangesRequest, scope *pb.TenantScope) *pb.Response {
+	f := &feeding{Reading: r, q: q, scope: scope, place: q.Place.CloneVT(), work: apply.Page{Items: feedWorkItems, Bytes: feedWorkBytes}}
+	if e := r.regaining(r.View.Region.Other()); e != nil {
+		return e.Response()
+	}
+	if w := f.place.Walk; w.GetMoment() != "" && f.wants(w.Tenant) { // Its consumer is there, even if the walk must wait.
+		r.shard.Moments.keep(f.walksMoment())
+	}
+	f.place.Backlog = false
+	switch fate := f.fateOfPlace(); {
+	case fate == ownership.NotYet:
+		f.stop(pb.FeedStop_FEED_STOP_BEHIND)
+	case fate != ownership.Served && q.IsProbe():
+		return pb.Errorf(pb.Code_CODE_LOST, "that place in the feed is no longer in force").Response()
+	case fate != ownership.Served:
+		f.place = f.place.Retreat()
+		f.stop(pb.FeedStop_FEED_STOP_MORE)
+	case !q.IsProbe():
+		f.advance()
+	}
+	if q.Impatient && len(f.part.Items) == 0 && f.part.Stop == pb.FeedStop_FEED_STOP_CAUGHT_UP {
+		r.preferLeader()
+	}
+	f.part.Place = f.place
+	return &pb.Response{Body: &pb.Response_ShardChanges{ShardChanges: &f.part}}
+}
+
+func (f *feeding) advance() {
+	if f.q.First { // A large tenant's records need an empty page.
+		f.walk()
+	}
+	if !f.place.AwaitsWalk() {
+		f.followLogs()
+	}
+	f.beginWalkIfDue()
+	f.walk()
+	if p := f.place; p.At.Covers(p.ReliesOn) {
+		p.ReliesOn = nil
+	}
+	f.noteShown()
+	f.place.Check = f.checkOf(f.reach)
+}
+
+// noteShown keeps Shown, until the place itself is safe.
+func (f *feeding) noteShown() {
+	p := f.place
+	if p.Shown == nil {
+		return
+	}
+	for _, origin := range bothLogs {
+		safe := lastInForce(f.View.Log(origin), min(p.At.Of(origin), f.safeThrough(origin)))
+		p.Shown.Raise(origin, max(safe, p.ReliesOn.Of(origin)))
+	}
+	p.ShownCheck = f.checkOf(p.Shown.Of)
+	if p.Shown.Covers(p.At) {
+		p.Shown, p.ShownCheck = nil, 0
+	}
+}
+
+// reach returns the last entry of a log that the place rests on.
+func (f *feeding) reach(origin pb.Region) uint64 {
+	return max(f.place.At.Of(origin), f.place.ReliesOn.Of(origin))
+}
+
+// relyOn makes the place depend on an entry that is ahead of it.
+func (f *feeding) relyOn(origin pb.Region, offset uint64) {
+	if f.place.ReliesOn == nil {
+		f.place.ReliesOn = &pb.LogOffsets{}
+	}
+	f.place.ReliesOn.Raise(origin, offset)
+}
+
+// checkOf folds two incarnations, which are random. It is zero at the start of the logs.
+func (f *feeding) checkOf(offsetIn func(pb.Region) uint64) uint32 {
+	const mixer = 0x9e3779b97f4a7c15
+	var sum uint64
+	for _, origin := range bothLogs {
+		sum = (sum + f.position(origin, offsetIn(origin)).Incarnation) * mixer
+	}
+	return uint32(sum >> 32)
+}
+
+// fateOfPlace judges what lies beyond a log's end only for a probe, which follows a quorum read.
+func (f *feeding) fateOfPlace() ownership.Fate {
+	fate := ownership.Served
+	for _, origin := range bothLogs {
+		log, offset := f.View.Log(origin), f.reach(origin)
+		switch by, _ := log.StrandedBy(offset); {
+		case offset <= log.End && by != 0:
+			return ownership.Stranded
+		case offset <= log.End:
+		case f.q.IsProbe() && (origin == f.View.Region || f.View.ForkOpen()):
+			return ownership.Lost
+		default:
+			fate = ownership.NotYet
+		}
+	}
+	if fate == ownership.Served && f.place.Check != f.checkOf(f.reach) {
+		return ownership.Lost
+	}
+	return fate
+}
+
+// safeThrough returns the offset up to which no failover can strand a log's entries.
+func (f *feeding) safeThrough(origin pb.Region) uint64 {
+	return f.View.SafeThrough(origin, f.View.Delivered, f.q.Deposed)
+}
+
+// wants reports whether the consumer follows a tenant.
+func (f *feeding) wants(tenant string) bool {
+	q := f.q
+	return tenant != keyspace.Uncreated && (q.Tenant == "" || q.Tenant == tenant) &&
+		pb.PartitionOf(tenant, q.Partitions) == q.Partition
+}
+
+// stop notes a reason to give no more. It returns false, for a caller that reports whether to go on.
+func (f *feeding) stop(why pb.FeedStop) bool {
+	f.part.Stop = max(f.part.Stop, why)
+	return false
+}
+
+func (f *feeding) itemsLeft() int { return int(f.q.Items) - len(f.part.Items) }
+
+// opensPage reports whether the next item may have any size.
+func (f *feeding) opensPage() bool { return f.q.First && len(f.part.Items) == 0 }
+
+func (f *feeding) hasRoom(items, bytes int) bool {
+	return items <= f.itemsLeft() && (int(f.part.Bytes)+bytes <= int(f.q.Bytes) || f.opensPage())
+}
+
+// give adds all of these items, or none if they do not fit.
+func (f *feeding) give(items ...*pb.Change) bool {
+	bytes := 0
+	for _, c := range items {
+		bytes += c.SizeVT() + limits.DecodedItemBytes*(1+len(c.Ops))
+	}
+	if !f.hasRoom(len(items), bytes) {
+		return f.stop(pb.FeedStop_FEED_STOP_FULL)
+	}
+	f.part.Items = append(f.part.Items, items...)
+	f.part.Bytes += uint32(bytes)
+	return true
+}

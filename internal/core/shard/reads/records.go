@@ -1,0 +1,118 @@
+package reads
+
+import (
+	"tidewell.dev/homeport/internal/core/shard/apply"
+	"tidewell.dev/homeport/internal/core/shard/cache"
+	"tidewell.dev/homeport/internal/core/shard/keyspace"
+	"tidewell.dev/homeport/internal/core/storage/compression"
+	"tidewell.dev/homeport/internal/limits"
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
+
+// These are the reads of several records. Each shows all of them after one write of their tenant.
+
+// AfterOneWrite makes a read, and returns the row of the write that it is after. It takes what admit returned.
+func (r *Reading) AfterOneWrite(name string, t *cache.TenantEntry, shown *keyspace.Row, read func()) *keyspace.Row {
+	read()
+	if t.Ahead.Load() != shown {
+		// The tenant was written meanwhile, and each record may be of either row.
+		r.atOneMoment(func() {
+			read()
+			shown = r.StoredRow(name)
+		})
+	}
+	return shown
+}
+
+func (r *Reading) listRecords(q *pb.ListRequest) *pb.Response {
+	t, shown, e := r.Admit(q.Tenant, q.GetAfter())
+	if e != nil {
+		return e.Response()
+	}
+	var list *pb.ListResponse
+	shown = r.AfterOneWrite(q.Tenant, t, shown, func() { list = r.pageOfRecords(q) })
+	list.Epoch, list.Seq = shown.Epoch, shown.Seq
+	list.Token = r.token(q.Tenant, shown)
+	return &pb.Response{Body: &pb.Response_List{List: list}}
+}
+
+// spanOf returns the keys that are left of a list, from the first up to the end. Its cursor is the next that it shows.
+func spanOf(q *pb.ListRequest) (first, end string) {
+	first, end = max(q.Prefix, q.GetStart()), q.Prefix+"\xff"
+	if q.GetEnd() != "" {
+		end = min(end, q.GetEnd())
+	}
+	switch {
+	case q.Cursor == "":
+	case q.Reverse:
+		end = min(end, q.Cursor+"\x00")
+	default:
+		first = max(first, q.Cursor)
+	}
+	return first, max(first, end)
+}
+
+func (r *Reading) pageOfRecords(q *pb.ListRequest) *pb.ListResponse {
+	room := apply.NewPage(q.Limit)
+	list := &pb.ListResponse{Items: make([]*pb.Record, 0, min(room.Items, sharedRecords))}
+	skip := len(r.Record(q.Tenant, ""))
+	scan := r.From.Scan
+	if q.Reverse {
+		scan = r.From.ScanBackward
+	}
+	first, end := spanOf(q)
+	r.Check(scan(r.Record(q.Tenant, first), r.Record(q.Tenant, end), func(key, stored []byte) bool {
+		if !room.TakeWhole(shownSize(key, stored)) {
+			list.Next = string(key[skip:])
+			return false
+		}
+		list.Items = append(list.Items, r.describeRecord(q.Tenant, r.text(key[skip:]), r.shown(key, stored)))
+		return true
+	}))
+	return list
+}
+
+func (r *Reading) getMany(q *pb.GetManyRequest) *pb.Response {
+	t, shown, e := r.Admit(q.Tenant, q.GetAfter())
+	if e != nil {
+		return e.Response()
+	}
+	var items []*pb.Record
+	shown = r.AfterOneWrite(q.Tenant, t, shown, func() { items = r.RecordsNamed(q.Tenant, q.Keys) })
+	if len(items) < len(q.Keys) {
+		return pb.Errorf(pb.Code_CODE_TOO_LARGE, "an answer may take %d bytes, and only the first %d of these records fit; "+
+			"ask for fewer", limits.PageBytes, len(items)).Response()
+	}
+	read := &pb.GetManyResponse{Items: items, Token: r.token(q.Tenant, shown), Epoch: shown.Epoch, Seq: shown.Seq}
+	return &pb.Response{Body: &pb.Response_GetMany{GetMany: read}}
+}
+
+// RecordsNamed returns as many as fit in a page.
+func (r *Reading) RecordsNamed(tenant string, names []string) []*pb.Record {
+	items, room := make([]*pb.Record, 0, len(names)), apply.NewPage(limits.PageItems)
+	for _, name := range names {
+		r.key = r.AppendRecord(r.key[:0], tenant, name)
+		switch stored := r.Get(r.key); {
+		case !room.TakeWhole(shownSize(r.key, stored)):
+			return items
+		case stored == nil:
+			items = append(items, &pb.Record{Key: name, Absent: true})
+		default:
+			items = append(items, r.describeRecord(tenant, name, r.shown(r.key, stored)))
+		}
+	}
+	return items
+}
+
+// shownSize returns what a stored record takes of a page.
+func shownSize(key, stored []byte) int {
+	return compression.Size(keyspace.ParseRecord(stored).Compressed) + len(key) + limits.DecodedItemBytes
+}
+
+func (r *Reading) describeRecord(tenant, name string, rec keyspace.Record) *pb.Record {
+	described := r.newRecord()
+	described.Key = name
+	described.Value = r.document(tenant, rec.Compressed)
+	described.Etag = r.etagOf(r.position(rec.Origin, rec.Offset))
+	return described
+}
