@@ -284,7 +284,7 @@ var doorMutants = []mutant{
 	},
 	{
 		"door: forget the keys of the changes that led to a quota",
-		[]edit{{"shard/rules/quota.go", "for _, change := range History(d) {", "for _, change := range History(d)[:1] {"}},
+		[]edit{{"shard/rules/quota.go", "for _, change := range QuotaTrail(d) {", "for _, change := range QuotaTrail(d)[:1] {"}},
 		catcher{"test/stories/ledger", "TestRetriesOfQuotasKeepThePlacesOfTheirFirstAttempts"},
 	},
 	{

@@ -56,7 +56,7 @@ var safeMutants = []mutant{
 	},
 	{
 		"digest: count an item twice that an earlier release listed twice",
-		[]edit{{"shard/rules/source.go", "slices.CompactFunc(namesakes.Items, bytes.Equal)", "namesakes.Items[:]"}},
+		[]edit{{"shard/rules/source.go", "slices.CompactFunc(sameKey.Items, bytes.Equal)", "sameKey.Items[:]"}},
 		catcher{"internal/core/shard", "TestAnItemThatAnEarlierReleaseListedTwiceLeavesTheDigestsEqual"},
 	},
 }

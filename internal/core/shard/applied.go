@@ -133,7 +133,7 @@ func endingAt(l *ownership.Log, end uint64) *ownership.Log {
 
 func (s *Shard) rebuildBloomFilters() {
 	s.idempotencyRecords = s.sift(schema.IdempotencyRecords, (*cache.BloomFilter).AddKey)
-	s.UseBloomFilters(s.idempotencyRecords, s.sift(schema.Namesakes, apply.SiftNamesakes))
+	s.UseBloomFilters(s.idempotencyRecords, s.sift(schema.SameKeyItems, apply.SiftSameKeyItems))
 }
 
 // sift makes a Bloom filter of a table, off the loop. Until that is done, it lets every key through.

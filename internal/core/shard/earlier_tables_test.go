@@ -29,13 +29,13 @@ func extension(theirs *shardpb.Histories) *shardpb.Command {
 func TestAShortHistoryTakesNoEpochsOfANamesake(t *testing.T) {
 	east, west := peerShards(t)
 	withALongHistory(east, west)
-	east.inOneBatch(func(c *apply.Change) { east.ProbeShortenHistory(c, "acme", 20) })
+	east.inOneBatch(func(c *apply.Change) { east.ProbeKeepLastEpochs(c, "acme", 20) })
 	east.reload()
 	shownAfter := func(theirs *pb.Tenant) int {
 		east.do(extension(&shardpb.Histories{Tenants: []*pb.Tenant{theirs}}))
-		return len(east.source(east.Group.Store()).History("acme"))
+		return len(east.source(east.Group.Store()).EpochChanges("acme"))
 	}
-	whole := &pb.Tenant{Name: "acme", History: west.source(west.Group.Store()).KeptHistory("acme")}
+	whole := &pb.Tenant{Name: "acme", History: west.source(west.Group.Store()).KeptEpochChanges("acme")}
 	namesake := whole.CloneVT()
 	for _, change := range namesake.History {
 		change.UnixMs++
@@ -109,7 +109,7 @@ func TestAnItemThatAnEarlierReleaseListedTwiceLeavesTheDigestsEqual(t *testing.T
 	east.rescueCommand(false, putOp("a", "1"))
 	east.deliverAll(west)
 	east.inOneBatch(func(c *apply.Change) {
-		start, end := c.Table(schema.Namesakes)
+		start, end := c.Table(schema.SameKeyItems)
 		var under keyspace.KeyHash
 		c.Scan(start, end, func(key, _ []byte) bool {
 			under = keyspace.KeyHash(c.Rest(key))

@@ -21,7 +21,7 @@ func FuzzStoredValue(f *testing.F) {
 		keyspace.ParseRun(1, b)
 		keyspace.ParseIdempotencyRecord(b)
 		(&cache.BloomFilter{}).AddKey(b, nil)
-		apply.SiftNamesakes(&cache.BloomFilter{}, b, b)
+		apply.SiftSameKeyItems(&cache.BloomFilter{}, b, b)
 	})
 }
 

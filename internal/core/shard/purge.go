@@ -48,8 +48,8 @@ func (s *Shard) PurgeMark() []byte {
 // OldBankHoldsUpAPurge reports whether nothing else keeps PurgeMark from giving one.
 func (s *Shard) OldBankHoldsUpAPurge() bool { return s.state.LogsPurged != nil && s.state.OldBankKept }
 
-// MarkCovers reports whether files that were purged for a PurgeMark are rid of such a deletion's tenant.
-func (s *Shard) MarkCovers(mark []byte, p *pb.DeletionProgress) bool {
+// PurgeCovers reports whether files that were purged for a PurgeMark are rid of such a deletion's tenant.
+func (s *Shard) PurgeCovers(mark []byte, p *pb.DeletionProgress) bool {
 	purged := &shardpb.LogPurge{}
 	if purged.UnmarshalVT(mark) != nil || purged.Through == nil || s.PurgeMark() == nil {
 		return false

@@ -70,13 +70,13 @@ func (ef *effects) extendHistories(c *Change, theirs *shardpb.Histories) {
 		c.takeLaterQuotaNote(note)
 	}
 	for _, t := range theirs.Tenants {
-		own := c.KeptHistory(t.Name)
+		own := c.KeptEpochChanges(t.Name)
 		if !IsShort(own) {
 			continue
 		}
 		first := slices.IndexFunc(t.History, func(e *pb.EpochChange) bool { return proto.Equal(e, own[0]) })
 		if first > 0 {
-			ef.setHistory(c, t.Name, slices.Concat(t.History[:first], own))
+			ef.setEpochChanges(c, t.Name, slices.Concat(t.History[:first], own))
 		}
 	}
 }

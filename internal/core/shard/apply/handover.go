@@ -222,13 +222,13 @@ func (ef *effects) enactHandover(c *Change, origin pb.Region, offset uint64, e *
 	if h.Epoch != h.WasEpoch {
 		c.checkRise(t)
 		change := &pb.EpochChange{Epoch: h.Epoch, Owner: h.Owner, AfterSeq: t.Seq, Cause: rules.KindName(e.Kind), UnixMs: e.UnixMs}
-		ef.setHistory(c, h.Tenant, c.trimHistory(origin, append(c.KeptHistory(h.Tenant), change)))
+		ef.setEpochChanges(c, h.Tenant, c.trimEpochChanges(origin, append(c.KeptEpochChanges(h.Tenant), change)))
 	}
 }
 
-// trimHistory drops no epoch for a handover of this region's. A takeover may undo any number of those, and could not
+// trimEpochChanges drops no epoch for a handover of this region's. A takeover may undo any number of those, and could not
 // bring back what they had pushed out. A region makes several in a row only by epoch bumps and takeovers.
-func (c *Change) trimHistory(origin pb.Region, history []*pb.EpochChange) []*pb.EpochChange {
+func (c *Change) trimEpochChanges(origin pb.Region, history []*pb.EpochChange) []*pb.EpochChange {
 	switch {
 	case !c.AfterFirstRelease:
 		return rules.LastOf(history, rules.EpochsShown)
@@ -254,7 +254,7 @@ func (ef *effects) retractHandover(c *Change, h *shardpb.Handover) {
 		t.Dictionary, t.Predecessor = keyspace.TenantDictionary{}, keyspace.LogEnds{} // as on a replica that has not cached the row
 	}
 	undone := func(e *pb.EpochChange) bool { return e.Epoch > h.WasEpoch }
-	ef.setHistory(c, h.Tenant, slices.DeleteFunc(c.KeptHistory(h.Tenant), undone))
+	ef.setEpochChanges(c, h.Tenant, slices.DeleteFunc(c.KeptEpochChanges(h.Tenant), undone))
 	c.noteUndone(h.Tenant, h.Epoch, base)
 }
 
@@ -265,7 +265,7 @@ func (c *Change) noteUndone(tenant string, epoch, base uint64) {
 		binary.AppendUvarint(binary.AppendUvarint(nil, max(epoch, hadEpoch)), max(base, hadBase)))
 }
 
-func (ef *effects) setHistory(c *Change, tenant string, history []*pb.EpochChange) {
+func (ef *effects) setEpochChanges(c *Change, tenant string, history []*pb.EpochChange) {
 	c.Set(c.Named(schema.History, tenant), codec.Encode(&pb.Tenant{History: history}))
 }
 

@@ -22,7 +22,7 @@ import (
 // ledgerWriter keeps the stranded writes, with their index by idempotency key, and watches what happens to their tenants
 // so that conflicts can be judged. It decides nothing: the resolver does that.
 type ledgerWriter struct {
-	filed *cache.BloomFilter // of namesakes
+	filed *cache.BloomFilter // of sameKey
 }
 
 // file counts a stranded entry and, if the ledger keeps its kind, puts it there and returns its item.
@@ -185,7 +185,7 @@ func (rs *resolver) actOn(c *Change, f *filing) {
 }
 
 func (l *ledgerWriter) enactResolution(c *Change, r *shardpb.Resolution, unixMs int64) {
-	// The remake of a missing item is listed too, or its write would pass for the retry of a namesake.
+	// The remake of a missing item is listed too, or its write would pass for the retry of another item with its key.
 	deferred := l.deferResolution(c, r.Item, r, unixMs)
 	if item := l.restate(c, r, unixMs); (item != nil || deferred) && r.RemadeBy != 0 {
 		c.Set(c.Remake(TenantOfItem(r.Item), r.RemadeBy, r.Item), nil)

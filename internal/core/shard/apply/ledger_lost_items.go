@@ -44,7 +44,7 @@ func (l *ledgerWriter) mayHaveOutlived(c *Change, r *pb.CommitRequest, first *ke
 	if !c.State.ItemsSetAside {
 		return false
 	}
-	names := l.findNamesakes(c, keyspace.HashKey(r.Tenant, r.GetIdempotencyKey()))
+	names := l.findSameKeyItems(c, keyspace.HashKey(r.Tenant, r.GetIdempotencyKey()))
 	return slices.ContainsFunc(names, func(name []byte) bool {
 		return c.Hides(c.Item(name)) && (len(names) > 1 || first.Epoch <= ledger.EpochOf(name))
 	})
@@ -58,7 +58,7 @@ func errRetryOfHidden() *pb.Error {
 // mayRepeatHidden reports whether a write has the idempotency key of an item that has a note.
 func (l *ledgerWriter) mayRepeatHidden(c *Change, tenant, key string) bool {
 	if c.State.ItemsSetAside {
-		for _, name := range l.findNamesakes(c, keyspace.HashKey(tenant, key)) {
+		for _, name := range l.findSameKeyItems(c, keyspace.HashKey(tenant, key)) {
 			if c.Hides(c.Item(name)) {
 				return true
 			}

@@ -32,7 +32,7 @@ func errForcedPiece(whole *shardpb.Item) *pb.Error {
 
 // rescuedUnder returns the rescued writes that a commit with this key and fingerprint repeats.
 func (l *ledgerWriter) rescuedUnder(c *Change, h keyspace.KeyHash, fingerprint uint64) []*shardpb.Item {
-	return slices.DeleteFunc(c.ownAmong(c.RescuedAmong(l.findNamesakes(c, h))), func(item *shardpb.Item) bool {
+	return slices.DeleteFunc(c.ownAmong(c.RescuedAmong(l.findSameKeyItems(c, h))), func(item *shardpb.Item) bool {
 		return item.Write.GetFingerprint() != fingerprint
 	})
 }
@@ -124,13 +124,13 @@ func errRetryOfPiece() *pb.Error {
 // listPiece is for an item that has just been filed, or been given its key.
 func (l *ledgerWriter) listPiece(c *Change, item *shardpb.Item) {
 	if h, known := rules.KeyOfPiece(item.Write); known {
-		l.addNamesake(c, h.ForPieces(), ledger.NameOf(item))
+		l.listUnderKey(c, h.ForPieces(), ledger.NameOf(item))
 	}
 }
 
 // piecesUnder returns the pieces of the write that had this key and fingerprint.
 func (l *ledgerWriter) piecesUnder(c *Change, h keyspace.KeyHash, fingerprint uint64) []*shardpb.Item {
-	pieces := c.ownAmong(c.ItemsNamed(l.findNamesakes(c, h.ForPieces())))
+	pieces := c.ownAmong(c.ItemsNamed(l.findSameKeyItems(c, h.ForPieces())))
 	return slices.DeleteFunc(pieces, func(piece *shardpb.Item) bool {
 		return piece.Write.GetPieceOf().GetFingerprint() != fingerprint
 	})

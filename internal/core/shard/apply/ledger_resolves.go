@@ -18,11 +18,11 @@ func (c *Change) HasDisplaced() bool { return c.State.StrandedStates&DisplacedBi
 // judgeResolves refuses a commit that resolves what it may not, or that retries a displaced write.
 func (l *ledgerWriter) judgeResolves(c *Change, r *pb.CommitRequest, fingerprint uint64) *pb.Error {
 	if c.HasDisplaced() && r.GetIdempotencyKey() != "" {
-		namesakes := c.ItemsNamed(l.findNamesakes(c, keyspace.HashKey(r.Tenant, r.GetIdempotencyKey())))
+		sameKey := c.ItemsNamed(l.findSameKeyItems(c, keyspace.HashKey(r.Tenant, r.GetIdempotencyKey())))
 		retried := func(item *shardpb.Item) bool {
 			return rules.IsDisplaced(item, fingerprint) && !item.Emptied && (!c.IsAnothers(item, c) || c.MayBeOwn(item, c))
 		}
-		if slices.ContainsFunc(namesakes, retried) {
+		if slices.ContainsFunc(sameKey, retried) {
 			return pb.Errorf(pb.Code_CODE_CONFLICT, "this repeats a stranded write, and a commit has taken its place; "+
 				"read the records, and use a new idempotency key if you still want the write")
 		}

@@ -11,7 +11,7 @@ import (
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
-// withOtherListings adds to some resolutions the open items that stand for the same writes, and are no namesakes of theirs.
+// withOtherListings adds to some resolutions the open items that stand for the same writes, and have other keys.
 // A discard leaves a write's pieces open: an operator may want some of its records, or may have taken the whole for their duplicate.
 func (l *ledgerWriter) withOtherListings(c *Change, resolutions []*shardpb.Resolution) []*shardpb.Resolution {
 	for i := 0; i < len(resolutions); i++ { // One that is added may have pieces in its turn.
@@ -40,21 +40,21 @@ func (l *ledgerWriter) withOtherListings(c *Change, resolutions []*shardpb.Resol
 	return resolutions
 }
 
-func (l *ledgerWriter) findNamesakes(c *Change, h keyspace.KeyHash) (names [][]byte) {
+func (l *ledgerWriter) findSameKeyItems(c *Change, h keyspace.KeyHash) (names [][]byte) {
 	if !l.filed.MayHold(0, h) {
 		return nil
 	}
 	return c.NamesUnder(h)
 }
 
-func (l *ledgerWriter) addNamesake(c *Change, h keyspace.KeyHash, name []byte) {
-	names := append(l.findNamesakes(c, h), name)
-	c.store(c.Namesakes(h), &shardpb.Namesakes{Items: names})
+func (l *ledgerWriter) listUnderKey(c *Change, h keyspace.KeyHash, name []byte) {
+	names := append(l.findSameKeyItems(c, h), name)
+	c.store(c.SameKeyItems(h), &shardpb.SameKeyItems{Items: names})
 	l.filed.Add(0, h)
 }
 
-// SiftNamesakes takes what follows the table in a key.
-func SiftNamesakes(s *cache.BloomFilter, key, _ []byte) {
+// SiftSameKeyItems takes what follows the table in a key.
+func SiftSameKeyItems(s *cache.BloomFilter, key, _ []byte) {
 	if len(key) == len(keyspace.KeyHash{}) {
 		s.Add(0, keyspace.KeyHash(key))
 	}
@@ -78,7 +78,7 @@ func (l *ledgerWriter) openLike(c *Change, e *shardpb.Entry, key string, counts 
 	if e.Kind == shardpb.Kind_KIND_CREATION {
 		candidates, same = c.WatchOf(e.Handovers[0].Tenant).Creations, func(item *shardpb.Item) bool { return keyspace.IdentityOf(item.Write) == keyspace.IdentityOf(e) }
 	} else {
-		candidates = l.findNamesakes(c, keyspace.HashKey(e.Tenant, key))
+		candidates = l.findSameKeyItems(c, keyspace.HashKey(e.Tenant, key))
 	}
 	for _, name := range candidates {
 		var item shardpb.Item
@@ -125,12 +125,12 @@ func (l *ledgerWriter) outlived(c *Change, r *pb.CommitRequest, fingerprint uint
 	if !l.filed.MayHold(0, keyspace.HashKey(r.Tenant, r.GetIdempotencyKey())) {
 		return false
 	}
-	namesakes := c.ownAmong(c.NamesakesOf(r.Tenant, r.GetIdempotencyKey()))
-	return slices.ContainsFunc(namesakes, func(item *shardpb.Item) bool {
+	sameKey := c.ownAmong(c.ItemsWithKeyOf(r.Tenant, r.GetIdempotencyKey()))
+	return slices.ContainsFunc(sameKey, func(item *shardpb.Item) bool {
 		if item.Write.Fingerprint != fingerprint || item.State != ledger.Open && item.State != ledger.Discarded {
 			return false
 		}
-		return item.State == ledger.Open && c.IsOlderUse(first, item, c) || slices.ContainsFunc(namesakes, func(older *shardpb.Item) bool {
+		return item.State == ledger.Open && c.IsOlderUse(first, item, c) || slices.ContainsFunc(sameKey, func(older *shardpb.Item) bool {
 			return older.State == ledger.Replayed && older.RemadeBy == first.Seq && rules.WrittenBefore(c.Original(older), c.Original(item)) && c.Different(older, item)
 		})
 	})

@@ -34,14 +34,14 @@ func (s *Worker) ProbeRetract(c *Change, stranding *ownership.Stranding) (retrac
 // ProbeDropRetry does to the kept retries what the retraction of a write does.
 func (s *Worker) ProbeDropRetry(c *Change, e *shardpb.Entry) { s.applier.ledger.dropRetry(c, e) }
 
-// ProbeShortenHistory leaves a tenant only its last epochs.
-func (s *Worker) ProbeShortenHistory(c *Change, tenant string, epochs int) {
-	s.applier.effects.setHistory(c, tenant, rules.LastOf(c.History(tenant), epochs))
+// ProbeKeepLastEpochs leaves a tenant only its last epochs.
+func (s *Worker) ProbeKeepLastEpochs(c *Change, tenant string, epochs int) {
+	s.applier.effects.setEpochChanges(c, tenant, rules.LastOf(c.EpochChanges(tenant), epochs))
 }
 
 // ProbeListTwice lists the first item of an idempotency key under that key again.
 func (s *Worker) ProbeListTwice(c *Change, under keyspace.KeyHash) {
-	s.applier.ledger.addNamesake(c, under, c.NamesUnder(under)[0])
+	s.applier.ledger.listUnderKey(c, under, c.NamesUnder(under)[0])
 }
 
 // ProbeWaitingUndos counts the undos that are only in memory.

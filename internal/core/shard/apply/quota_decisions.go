@@ -27,13 +27,13 @@ func (c *Change) quotaRequestOf(r *pb.SetQuotaRequest) uint64 {
 // noteFork is for an entry after which a client may retry a change that this region lacks.
 func (c *Change) noteFork() { c.State.ForkedAtAgeMs, c.Restated = c.State.AgeMs, true }
 
-// noteHistory gives a new decision the changes whose keys have not expired, and the one before those without its key.
-func (c *Change) noteHistory(tenant string, d, was *shardpb.Decision) {
+// noteQuotaTrail gives a new decision the changes whose keys have not expired, and the one before those without its key.
+func (c *Change) noteQuotaTrail(tenant string, d, was *shardpb.Decision) {
 	if c.Allows(release.Rolling) {
 		return
 	}
 	d.MayBeRetry = c.State.AgeMs <= c.State.ForkedAtAgeMs+uint64(writerKeepsKey.Milliseconds())
-	for _, earlier := range rules.History(was.CloneVT()) {
+	for _, earlier := range rules.QuotaTrail(was.CloneVT()) {
 		earlier.Earlier = nil
 		if c.unlessRemembered(tenant, earlier.QuotaRequest) != 0 {
 			earlier.QuotaRequest = 0
@@ -48,8 +48,8 @@ func (c *Change) noteHistory(tenant string, d, was *shardpb.Decision) {
 // noteOutranked is for a decision that is made again. It gets the older changes that it replaces and never knew of,
 // since their retries may follow it.
 func noteOutranked(d, was *shardpb.Decision) {
-	own := rules.History(d)
-	rules.ExtendHistory(d, slices.DeleteFunc(rules.History(was), func(other *shardpb.Decision) bool {
+	own := rules.QuotaTrail(d)
+	rules.ExtendQuotaTrail(d, slices.DeleteFunc(rules.QuotaTrail(was), func(other *shardpb.Decision) bool {
 		return rules.HasDecision(own, other) || rules.CompareTermsAndBumps(other, d) >= 0
 	}))
 }

@@ -46,7 +46,7 @@ func (l *ledgerWriter) wasRescued(c *Change, item *shardpb.Item) bool {
 	if ledger.IsCreation(item) && rules.JudgeCreation(item, c.current(tenant)).Made {
 		return true
 	}
-	names := slices.Concat(l.findNamesakes(c, keyspace.HashKey(tenant, rules.ReplayKey(item))), c.WatchOf(tenant).Creations)
+	names := slices.Concat(l.findSameKeyItems(c, keyspace.HashKey(tenant, rules.ReplayKey(item))), c.WatchOf(tenant).Creations)
 	return slices.ContainsFunc(names, func(name []byte) bool {
 		var other shardpb.Item
 		return c.Load(c.Item(name), &other) && (ledger.RequestOf(other.Write) == ledger.RequestOf(item.Write) || other.State == ledger.Open && SameCreation(&other, item))
@@ -71,7 +71,7 @@ func (l *ledgerWriter) enactRescue(c *Change, e *shardpb.Entry) {
 	}
 }
 
-// wasFiled reports whether the ledger has an item, or has erased it. An erasure leaves its name among its namesakes.
+// wasFiled reports whether the ledger has an item, or has erased it. An erasure leaves its name listed under its key.
 func (l *ledgerWriter) wasFiled(c *Change, item *shardpb.Item) bool {
 	name := ledger.NameOf(item)
 	if c.Get(c.Item(name)) != nil || c.Hides(c.Item(name)) {
@@ -80,8 +80,8 @@ func (l *ledgerWriter) wasFiled(c *Change, item *shardpb.Item) bool {
 	if c.BeforeThirdRelease || ledger.IsCreation(item) {
 		return false
 	}
-	namesakes := l.findNamesakes(c, keyspace.HashKey(item.Write.Tenant, rules.ReplayKey(item)))
-	return slices.ContainsFunc(namesakes, func(other []byte) bool { return slices.Equal(other, name) }) && c.isDoomed(item)
+	sameKey := l.findSameKeyItems(c, keyspace.HashKey(item.Write.Tenant, rules.ReplayKey(item)))
+	return slices.ContainsFunc(sameKey, func(other []byte) bool { return slices.Equal(other, name) }) && c.isDoomed(item)
 }
 
 // addToFiled gives the ledger's item what only another copy of it says. Both regions may rescue one write at once, from

@@ -95,7 +95,7 @@ func (c *Change) nameSettings(e *shardpb.Entry) {
 				this.FirstEpoch = t.OriginalEpoch()
 			}
 			if e.Kind == shardpb.Kind_KIND_QUOTA {
-				c.noteHistory(tenant, this, s.Was)
+				c.noteQuotaTrail(tenant, this, s.Was)
 			}
 		}
 		e.Settings = append(e.Settings, s)

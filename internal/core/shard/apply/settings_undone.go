@@ -21,9 +21,9 @@ import (
 // So the deposed region keeps each setting that it undoes, as one that awaits its tenant is kept (settings_lost.go),
 // and makes it again itself.
 
-// markCondemned is for an entry of the outbox that is about to be undone. The survivor will file it before the erasure
+// flagCondemned is for an entry of the outbox that is about to be undone. The survivor will file it before the erasure
 // that follows it, and must not give its settings to a later tenant. It reports whether it has changed the entry.
-func (c *Change) markCondemned(e *shardpb.Entry) (marked bool) {
+func (c *Change) flagCondemned(e *shardpb.Entry) (marked bool) {
 	for _, s := range e.Settings {
 		if c.State.HasDeletions && c.ForCondemned(s.Tenant, s.Decision) {
 			s.Decision.Condemned = true

@@ -101,7 +101,7 @@ func (u *unwinding) take(in *ownership.Stranding, offset uint64) (e *shardpb.Ent
 		raw = u.rewrite(offset, e)
 		e.Undo = whole
 	}
-	marked := u.c.markCondemned(e)
+	marked := u.c.flagCondemned(e)
 	if marked {
 		raw = u.rewrite(offset, e)
 	}

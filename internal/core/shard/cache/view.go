@@ -148,9 +148,9 @@ func (v *View) Authenticate(tenant, token string) (ownership.Position, ownership
 	return p, v.Log(p.Origin).Authenticate(tenant, token, p)
 }
 
-// FateOfMark differs from a token's in that a reader whose place is in the log, but stranded, reads on to the rejoin.
+// FateOfLogMark differs from a token's in that a reader whose place is in the log, but stranded, reads on to the rejoin.
 // And one whose offset another entry has must not be given what follows that entry, whichever history is kept.
-func (v *View) FateOfMark(p ownership.Position) ownership.Fate {
+func (v *View) FateOfLogMark(p ownership.Position) ownership.Fate {
 	switch log := v.Log(p.Origin); {
 	case p.Incarnation == 0 || log.Has(p.Incarnation, p.Offset):
 		return ownership.Served

@@ -100,8 +100,8 @@ func HashKey(tenant, key string) KeyHash {
 	return KeyHash(sum[:len(KeyHash{})])
 }
 
-// ForPieces returns the hash under which a key's pieces are listed among the namesakes.
-// They are no namesakes of each other, since each is decided apart.
+// ForPieces returns the hash under which a key's pieces are listed among the items of a key.
+// They are not listed under the key itself, since each is decided apart.
 func (h KeyHash) ForPieces() KeyHash {
 	h[len(h)-1] = ^h[len(h)-1]
 	return h

@@ -46,8 +46,10 @@ func (k Keys) ItemNamedBy(key []byte) (name []byte) {
 	}
 }
 
-// Namesakes lists the items that would be replayed under one idempotency key.
-func (k Keys) Namesakes(h KeyHash) []byte { return append(k.Start(schema.Namesakes, len(h)), h[:]...) }
+// SameKeyItems lists the items that would be replayed under one idempotency key.
+func (k Keys) SameKeyItems(h KeyHash) []byte {
+	return append(k.Start(schema.SameKeyItems, len(h)), h[:]...)
+}
 
 // FiledDeletes begins the keys of the items that delete a record.
 func (k Keys) FiledDeletes(tenant, key string) []byte {

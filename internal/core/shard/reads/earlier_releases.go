@@ -50,7 +50,7 @@ func (s *Replica) Histories(wanted *shardpb.Histories) (_ *shardpb.Histories, ok
 	all := &shardpb.Histories{}
 	ok = s.Look(func(r *Reading) {
 		for _, named := range wanted.GetTenants() {
-			t := &pb.Tenant{Name: named.Name, History: r.KeptHistory(named.Name)}
+			t := &pb.Tenant{Name: named.Name, History: r.KeptEpochChanges(named.Name)}
 			all.Tenants = append(all.Tenants, t.CloneVT())
 		}
 		for _, named := range wanted.GetQuotaNotes() {

@@ -44,8 +44,8 @@ func logCursor(log *ownership.Log, q *pb.ReadLogRequest) uint64 {
 	return max(p.Offset, q.GetAfter())
 }
 
-// markAt returns the mark of a reader that has the log up to an offset. Past this replica's end it has no incarnation, and says no more than the offset.
-func (r *Reading) markAt(q *pb.ReadLogRequest, offset uint64) string {
+// logMarkAt returns the mark of a reader that has the log up to an offset. Past this replica's end it has no incarnation, and says no more than the offset.
+func (r *Reading) logMarkAt(q *pb.ReadLogRequest, offset uint64) string {
 	name := pb.LogName(q.Origin, q.Shard)
 	if p, given := ownership.ParseToken(name, q.Mark); given && p.Offset == offset && p.Incarnation != 0 {
 		return q.Mark
@@ -74,7 +74,7 @@ func (r *Reading) strayed(q *pb.ReadLogRequest) *pb.Error {
 		if authenticity == ownership.Forged || p.Origin != q.Origin {
 			return pb.Errorf(pb.Code_CODE_INVALID, "the mark is damaged, or is of another log; send it exactly as it was given")
 		}
-		if fate = r.View.FateOfMark(p); p.Incarnation != 0 {
+		if fate = r.View.FateOfLogMark(p); p.Incarnation != 0 {
 			marked = p.Offset
 		}
 	}
@@ -111,7 +111,7 @@ func (r *Reading) ambiguous(q *pb.ReadLogRequest, marked uint64) *pb.Error {
 			r.preferLeader()
 			e := pb.Errorf(pb.Code_CODE_LOST, "this log may have lost entries after offset %d and used their offsets again, so follow it by mark. "+
 				"If you had your offset before loss %s, read again from offset %[1]d; if not, send this error's token as the mark", w.AfterOffset, record.Loss.Id)
-			e.Token = r.markAt(q, min(after, log.End))
+			e.Token = r.logMarkAt(q, min(after, log.End))
 			return e
 		}
 	}
@@ -132,7 +132,7 @@ func (r *Reading) readLog(q *pb.ReadLogRequest) *pb.Response {
 	}
 	page := &pb.ReadLogResponse{End: log.End}
 	if after >= log.End {
-		if r.answer, page.Mark = Early, r.markAt(q, after); q.WaitMs == 0 {
+		if r.answer, page.Mark = Early, r.logMarkAt(q, after); q.WaitMs == 0 {
 			r.preferLeader() // This replica may just be behind, and the reader will not wait for it.
 		}
 		return &pb.Response{Body: &pb.Response_ReadLog{ReadLog: page}}
@@ -162,7 +162,7 @@ func (r *Reading) readLog(q *pb.ReadLogRequest) *pb.Response {
 		}
 		return pb.Errorf(pb.Code_CODE_TRIMMED, "the log no longer has the entries after offset %d; read it from its start, and the records for the rest", after).Response()
 	}
-	page.Mark = r.markAt(q, after+uint64(len(page.Items)))
+	page.Mark = r.logMarkAt(q, after+uint64(len(page.Items)))
 	return &pb.Response{Body: &pb.Response_ReadLog{ReadLog: page}}
 }
 

@@ -256,7 +256,7 @@ func (r *Reading) isPurged(p ownership.Position, e *shardpb.Entry, stranded bool
 }
 
 // WithoutDeleted returns what is to be filed of some rescued items. A write of a condemned tenant is filed without its
-// documents, and only so that the purge which erases it counts it. Its namesakes outlast that, so it is counted once.
+// documents, and only so that the purge which erases it counts it. The list under its key outlasts that, so it is counted once.
 func (r *Reading) WithoutDeleted(items []*shardpb.Item) []*shardpb.Item {
 	doomed := r.doomedItems()
 	return slices.DeleteFunc(items, func(item *shardpb.Item) bool {
@@ -267,7 +267,7 @@ func (r *Reading) WithoutDeleted(items []*shardpb.Item) []*shardpb.Item {
 		w.Ops, w.Asked = nil, nil
 		w.Incomplete, w.PieceOf = false, nil
 		item.Emptied = true
-		return ledger.IsCreation(item) || r.Get(r.Namesakes(keyspace.HashKey(w.Tenant, rules.ReplayKey(item)))) != nil
+		return ledger.IsCreation(item) || r.Get(r.SameKeyItems(keyspace.HashKey(w.Tenant, rules.ReplayKey(item)))) != nil
 	})
 }
 

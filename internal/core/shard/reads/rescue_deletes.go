@@ -98,5 +98,5 @@ func (r *Reading) hasDelete(d *shardpb.Item, rec keyspace.Record, known *ownersh
 			has = has || log.Has(item.LogIncarnation, item.LogOffset) && log.StrandingOf(item.LogIncarnation, item.LogOffset) == nil
 		}
 	})
-	return has || r.Get(r.Namesakes(keyspace.HashKey(w.Tenant, rules.ReplayKey(d)))) != nil
+	return has || r.Get(r.SameKeyItems(keyspace.HashKey(w.Tenant, rules.ReplayKey(d)))) != nil
 }

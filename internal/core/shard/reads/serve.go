@@ -222,7 +222,7 @@ func (s *Replica) Awaits(a Awaited) bool {
 	case !v.FitToRead():
 		return false
 	case a.log != nil:
-		fate := v.FateOfMark(a.token)
+		fate := v.FateOfLogMark(a.token)
 		return logCursor(v.Log(a.log.Origin), a.log) >= v.Log(a.log.Origin).End && (fate == ownership.Served || fate == ownership.NotYet)
 	default:
 		return v.Fate(a.token) == ownership.NotYet
@@ -312,7 +312,7 @@ func (r *Reading) presentTenant(q *pb.GetTenantRequest) *pb.Response {
 	}
 	r.preferLeader() // so that whoever has just moved or written the tenant sees it
 	t := r.shard.DescribeTenant(q.Tenant, reached)
-	t.History = r.History(q.Tenant)
+	t.History = r.EpochChanges(q.Tenant)
 	if q.Latest {
 		t.Token = r.token(q.Tenant, reached)
 	}

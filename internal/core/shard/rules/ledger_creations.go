@@ -146,7 +146,7 @@ func mayHaveHad(creation *shardpb.Item, epoch uint64) bool {
 
 func (s *Source) hasHadEpoch(name string, tenant *keyspace.Row, epoch uint64) bool {
 	return epoch == tenant.FirstEpoch ||
-		slices.ContainsFunc(s.History(name), func(change *pb.EpochChange) bool { return change.Epoch == epoch })
+		slices.ContainsFunc(s.EpochChanges(name), func(change *pb.EpochChange) bool { return change.Epoch == epoch })
 }
 
 // MayBeAnothersTenant reports whether a write's tenant was undone, and its name now belongs to another.

@@ -54,7 +54,7 @@ func (s *Source) deletesAfter(put, d *shardpb.Item) (has bool) {
 	s.DeletesOf(d.Write.Tenant, d.Write.Ops[0].Key, func(other *shardpb.Item) {
 		has = has || other.Origin == put.Origin && ledger.EntryOf(other).Offset >= ledger.EntryOf(put).Offset || other.Origin == d.Origin && ledger.EntryOf(other) == ledger.EntryOf(d)
 	})
-	return has || s.Get(s.Namesakes(keyspace.HashKey(d.Write.Tenant, ReplayKey(d)))) != nil
+	return has || s.Get(s.SameKeyItems(keyspace.HashKey(d.Write.Tenant, ReplayKey(d)))) != nil
 }
 
 // tenantOf returns the tenant that an item was written to.

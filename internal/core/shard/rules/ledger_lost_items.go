@@ -30,7 +30,7 @@ func (s *Source) LacksCreation(tenant string) (lacks bool) {
 	return lacks
 }
 
-// SurelySame reports whether two namesakes stand for one write, whatever the items that have notes may say.
+// SurelySame reports whether two items of one key stand for one write, whatever the items that have notes may say.
 func (s *Source) SurelySame(a, b *shardpb.Item) bool {
 	metBefore := s.MetHidden
 	s.MetHidden = false

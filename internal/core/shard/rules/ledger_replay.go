@@ -25,7 +25,7 @@ func (v Verdict) Refusal(r *pb.ResolveRequest) *pb.Error {
 func (s *Source) Overtaken(item *shardpb.Item, records [][]byte) (key string, overtaken bool) {
 	w, first := item.Write, s.Original(item)
 	isEarlier := func(other *shardpb.Item) bool { return ComesNoLater(s.Original(other), first) }
-	// One write may have made several namesakes again. It stands where the first of them does.
+	// One write may have made several items of one key again. It stands where the first of them does.
 	mayBeLater := func(remade []*shardpb.Item) bool { return len(remade) > 0 && !slices.ContainsFunc(remade, isEarlier) }
 	// Only a takeover keeps tombstones, and a rescued item may arrive long after they have gone.
 	deletesKnown := !ledger.IsRescued(first) && s.Judging(first, s.WatchOf(w.Tenant)).deletesKnown
@@ -72,8 +72,8 @@ func ComesNoLater(a, b *shardpb.Item) bool {
 	case bothEpochs && epochA != epochB:
 		return epochA < epochB
 	default: // Only one incarnation is sure to have used each offset once. Zero stands for an unknown one.
-		sameHistory := a.Origin == b.Origin && atA.Incarnation == atB.Incarnation && (atA.Incarnation != 0 || bothEpochs)
-		return sameHistory && cmp.Or(cmp.Compare(atA.Offset, atB.Offset), listed) <= 0
+		sameIncarnation := a.Origin == b.Origin && atA.Incarnation == atB.Incarnation && (atA.Incarnation != 0 || bothEpochs)
+		return sameIncarnation && cmp.Or(cmp.Compare(atA.Offset, atB.Offset), listed) <= 0
 	}
 }
 

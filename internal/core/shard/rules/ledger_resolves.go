@@ -97,7 +97,7 @@ func (s *Source) repeatsDisplaced(item *shardpb.Item, now present) bool {
 		}
 	}
 	w := item.Write
-	return slices.ContainsFunc(s.NamesakesOf(w.Tenant, ReplayKey(item)), func(other *shardpb.Item) bool {
+	return slices.ContainsFunc(s.ItemsWithKeyOf(w.Tenant, ReplayKey(item)), func(other *shardpb.Item) bool {
 		return IsDisplaced(other, w.Fingerprint) && !s.Different(other, item) &&
 			(s.OfOneTenant(other, item, now) || s.MayBeOwn(other, now) && !s.IsAnothers(item, now))
 	})

@@ -13,7 +13,7 @@ import (
 	"tidewell.dev/homeport/internal/release"
 )
 
-// Namesakes are the ledger's items that would be replayed under one idempotency key: a write, and any
+// Same-key items are the ledger's items that would be replayed under one idempotency key: a write, and any
 // retries and replays of it that were stranded in their turn. They are one write and share one fate:
 // making one of them again closes all, and so does discarding one.
 //
@@ -42,13 +42,13 @@ func rescuedKey(w *shardpb.Entry) string {
 }
 
 // rescuedEarlier returns the item under which a disk had brought back a write before a takeover filed it, or nil. It is for a write
-// with no idempotency key, whose two items are no namesakes. In the other order, the rescued one is not filed.
+// with no idempotency key, whose two items share no key. In the other order, the rescued one is not filed.
 func (s *Source) rescuedEarlier(item *shardpb.Item) *shardpb.Item {
 	w := item.Write
 	if ledger.IsRescued(item) || w.IdempotencyKey != "" || w.Incomplete {
 		return nil
 	}
-	for _, other := range s.NamesakesOf(w.Tenant, rescuedKey(w)) {
+	for _, other := range s.ItemsWithKeyOf(w.Tenant, rescuedKey(w)) {
 		if ledger.IsRescued(other) && other.Origin == item.Origin && other.LogOffset == item.Offset && !other.Write.Incomplete {
 			return other
 		}
@@ -65,7 +65,7 @@ func (s *Source) OtherListing(item *shardpb.Item) *shardpb.Item {
 		return nil
 	}
 	at := ownership.Position{Origin: item.Origin, Incarnation: item.LogIncarnation, Offset: item.LogOffset}
-	for _, other := range s.NamesakesOf(item.Write.Tenant, strandedKey(at)) {
+	for _, other := range s.ItemsWithKeyOf(item.Write.Tenant, strandedKey(at)) {
 		if rescued := s.rescuedEarlier(other); rescued != nil && bytes.Equal(ledger.NameOf(rescued), ledger.NameOf(item)) {
 			return other
 		}
@@ -85,7 +85,7 @@ func (s *Source) Original(item *shardpb.Item) *shardpb.Item {
 	return item
 }
 
-// Different reports whether two namesakes are known to stand for different writes. Rescued items are requests, which may repeat each other.
+// Different reports whether two items of one key are known to stand for different writes. Rescued items are requests, which may repeat each other.
 func (s *Source) Different(a, b *shardpb.Item) bool {
 	a, b = s.Original(a), s.Original(b)
 	if WrittenBefore(b, a) {
@@ -95,7 +95,7 @@ func (s *Source) Different(a, b *shardpb.Item) bool {
 		return apartInBranch(a, b)
 	}
 	// If b's branch had already made a again, b came after that key had expired.
-	return !ledger.IsRescued(a) && slices.ContainsFunc(s.NamesakesOf(b.Write.Tenant, ReplayKey(b)), func(again *shardpb.Item) bool {
+	return !ledger.IsRescued(a) && slices.ContainsFunc(s.ItemsWithKeyOf(b.Write.Tenant, ReplayKey(b)), func(again *shardpb.Item) bool {
 		return apartInBranch(again, b) && WrittenBefore(again, b) && again.Write.Fingerprint == a.Write.Fingerprint && !apartInBranch(s.Original(again), a)
 	})
 }
@@ -109,12 +109,12 @@ func WrittenBefore(a, b *shardpb.Item) bool {
 }
 
 func (s *Source) NamesUnder(h keyspace.KeyHash) [][]byte {
-	var namesakes shardpb.Namesakes
-	s.Load(s.Namesakes(h), &namesakes)
-	return namesakes.Items
+	var sameKey shardpb.SameKeyItems
+	s.Load(s.SameKeyItems(h), &sameKey)
+	return sameKey.Items
 }
 
-func (s *Source) NamesakesOf(tenant, key string) []*shardpb.Item {
+func (s *Source) ItemsWithKeyOf(tenant, key string) []*shardpb.Item {
 	return s.ItemsNamed(s.NamesUnder(keyspace.HashKey(tenant, key)))
 }
 
@@ -128,8 +128,8 @@ func (s *Source) RescuedAmong(names [][]byte) (items []*shardpb.Item) {
 	return items
 }
 
-// otherNamesakes leaves out the item itself, which is nearly always the only one.
-func (s *Source) otherNamesakes(item *shardpb.Item) []*shardpb.Item {
+// othersWithKeyOf leaves out the item itself, which is nearly always the only one.
+func (s *Source) othersWithKeyOf(item *shardpb.Item) []*shardpb.Item {
 	names := s.NamesUnder(keyspace.HashKey(item.Write.Tenant, ReplayKey(item)))
 	own := ledger.NameOf(item)
 	return s.ItemsNamed(slices.DeleteFunc(names, func(name []byte) bool { return bytes.Equal(name, own) }))
@@ -154,7 +154,7 @@ func (s *Source) IsOlderUse(r *keyspace.IdempotencyRecord, item *shardpb.Item, n
 		return false
 	}
 	return r.Epoch <= w.Epoch && r.Precedes(FindFork(s.WatchOf(w.Tenant), item)) ||
-		len(item.ReplayOf) == 0 && slices.ContainsFunc(s.NamesakesOf(w.Tenant, ReplayKey(item)), func(earlier *shardpb.Item) bool {
+		len(item.ReplayOf) == 0 && slices.ContainsFunc(s.ItemsWithKeyOf(w.Tenant, ReplayKey(item)), func(earlier *shardpb.Item) bool {
 			return apartInBranch(earlier, item) && WrittenBefore(earlier, item) && term <= earlier.Write.Term && len(earlier.ReplayOf) == 0
 		})
 }
@@ -231,7 +231,7 @@ func (s *Source) DiscardedOriginal(item *shardpb.Item) *shardpb.Item {
 // HasDiscardedReplay reports whether a stranded replay of an item was discarded. The item is open only if it was missing then.
 func (s *Source) HasDiscardedReplay(item *shardpb.Item) bool {
 	defer func(met bool) { s.MetHidden = met }(s.MetHidden) // One that is missing now is no reason to refuse the replay.
-	return slices.ContainsFunc(s.otherNamesakes(item), func(again *shardpb.Item) bool {
+	return slices.ContainsFunc(s.othersWithKeyOf(item), func(again *shardpb.Item) bool {
 		return again.State == ledger.Discarded && len(again.ReplayOf) > 0 && bytes.Equal(ledger.NameOf(s.Original(again)), ledger.NameOf(s.Original(item)))
 	})
 }

@@ -61,8 +61,8 @@ func QuotaKey(e *shardpb.Entry) string {
 func (s *Source) MissingKeys(
 	tenant string, d *shardpb.Decision, find func(tenant, key string) *keyspace.IdempotencyRecord,
 ) (requests []uint64) {
-	known := History(s.DecisionOn(&shardpb.Setting{Tenant: tenant, Kind: shardpb.Kind_KIND_QUOTA}))
-	for _, change := range History(d) {
+	known := QuotaTrail(s.DecisionOn(&shardpb.Setting{Tenant: tenant, Kind: shardpb.Kind_KIND_QUOTA}))
+	for _, change := range QuotaTrail(d) {
 		if change.QuotaRequest != 0 && !HasDecision(known, change) &&
 			find(tenant, QuotaKey(&shardpb.Entry{QuotaRequest: change.QuotaRequest})) == nil {
 			requests = append(requests, change.QuotaRequest)

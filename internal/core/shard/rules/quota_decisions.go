@@ -16,18 +16,18 @@ import (
 //  2. A is retried in West, which has taken over.
 //  3. East's changes arrive. A's retry is newer than B, and yet B must end in force.
 //
-// So a decision carries those that led to it, wherever it goes. When two such histories meet, their retries are set
+// So a decision carries those that led to it, wherever it goes. When two such trails meet, their retries are set
 // aside before they are compared, and the tenant's owner keeps the keys of both, whichever stands. If B was West's own
 // change, and A's retry has replaced it, B is put back.
 
-// MostEarlierQuotas bounds a history. If more changes than this are retried, the retries stand.
+// MostEarlierQuotas bounds a trail. If more changes than this are retried, the retries stand.
 const MostEarlierQuotas = 32
 
 // isEarlierQuotaRequest reports whether a request's number is one hash of both its key and its max_bytes.
 func isEarlierQuotaRequest(request uint64) bool { return request&1 != 0 }
 
-// History returns a decision and those that led to it, newest first.
-func History(d *shardpb.Decision) []*shardpb.Decision {
+// QuotaTrail returns a decision and those that led to it, newest first.
+func QuotaTrail(d *shardpb.Decision) []*shardpb.Decision {
 	if d == nil {
 		return nil
 	}
@@ -40,10 +40,10 @@ func HasDecision(list []*shardpb.Decision, d *shardpb.Decision) bool {
 	})
 }
 
-// BeneathRetries returns the newest decision in a history that is no retry of one in a rival history. It returns nil if
+// BeneathRetries returns the newest decision in a trail that is no retry of one in a rival trail. It returns nil if
 // there was none before the retries.
 func BeneathRetries(d, rival *shardpb.Decision) *shardpb.Decision {
-	own, other := History(d), History(rival)
+	own, other := QuotaTrail(d), QuotaTrail(rival)
 	for _, later := range own {
 		isRetry := later.MayBeRetry && later.QuotaRequest != 0 && !HasDecision(other, later) && slices.ContainsFunc(other, func(first *shardpb.Decision) bool {
 			// If its region had the first use of the key, then the key had expired.
@@ -60,13 +60,13 @@ func BeneathRetries(d, rival *shardpb.Decision) *shardpb.Decision {
 	return nil
 }
 
-// OnlyRetries reports whether a history adds nothing but retries to the one in force.
+// OnlyRetries reports whether a trail adds nothing but retries to the one in force.
 func OnlyRetries(d, now *shardpb.Decision) bool {
 	beneath := BeneathRetries(d, now)
-	return beneath != d && (beneath == nil || HasDecision(History(now), beneath))
+	return beneath != d && (beneath == nil || HasDecision(QuotaTrail(now), beneath))
 }
 
-// UndoRetries returns nil unless a history ends in retries that replaced a change which came after the rival history.
+// UndoRetries returns nil unless a trail ends in retries that replaced a change which came after the rival trail.
 // It then returns a decision that follows those retries, and repeats that change. The change may turn out to be a retry
 // too, so the decision has its key.
 func (s *Source) UndoRetries(d, rival *shardpb.Decision) *shardpb.Decision {
@@ -80,11 +80,11 @@ func (s *Source) UndoRetries(d, rival *shardpb.Decision) *shardpb.Decision {
 	repeat.QuotaRequest = replaced.QuotaRequest
 	repeat.MayBeRetry = replaced.MayBeRetry
 	repeat.Earlier = nil
-	ExtendHistory(repeat, History(d))
+	ExtendQuotaTrail(repeat, QuotaTrail(d))
 	return repeat
 }
 
-func ExtendHistory(d *shardpb.Decision, older []*shardpb.Decision) {
+func ExtendQuotaTrail(d *shardpb.Decision, older []*shardpb.Decision) {
 	for _, earlier := range older {
 		if len(d.Earlier) > MostEarlierQuotas {
 			return

@@ -77,18 +77,18 @@ func (s *Source) ScanShared(shard uint32, t schema.Table, visit func(key, value 
 			tenant.Largest, tenant.Dictionary = 0, keyspace.TenantDictionary{}
 			value = tenant.AppendTo(nil)
 		case schema.History:
-			value = codec.Encode(&pb.Tenant{History: s.History(string(key))})
+			value = codec.Encode(&pb.Tenant{History: s.EpochChanges(string(key))})
 			if len(value) == 0 {
 				return true // It is stored only where the creation was undone.
 			}
-		case schema.Namesakes: // They are in the order of filing.
-			var namesakes shardpb.Namesakes
-			s.Check(namesakes.UnmarshalVTUnsafe(value))
-			slices.SortFunc(namesakes.Items, bytes.Compare)
+		case schema.SameKeyItems: // They are in the order of filing.
+			var sameKey shardpb.SameKeyItems
+			s.Check(sameKey.UnmarshalVTUnsafe(value))
+			slices.SortFunc(sameKey.Items, bytes.Compare)
 			if s.Allows(release.Rolling) { // Release 0.2.0 could list an erased item twice, in one region.
-				namesakes.Items = slices.CompactFunc(namesakes.Items, bytes.Equal)
+				sameKey.Items = slices.CompactFunc(sameKey.Items, bytes.Equal)
 			}
-			value = codec.Encode(&namesakes)
+			value = codec.Encode(&sameKey)
 		}
 		return visit(key, value)
 	})

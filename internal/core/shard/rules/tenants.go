@@ -20,11 +20,11 @@ func (s *Source) Undone(tenant string) (epoch, base uint64) {
 	return epoch, base
 }
 
-func (s *Source) History(tenant string) []*pb.EpochChange {
-	return LastOf(s.KeptHistory(tenant), EpochsShown)
+func (s *Source) EpochChanges(tenant string) []*pb.EpochChange {
+	return LastOf(s.KeptEpochChanges(tenant), EpochsShown)
 }
 
-func (s *Source) KeptHistory(tenant string) []*pb.EpochChange {
+func (s *Source) KeptEpochChanges(tenant string) []*pb.EpochChange {
 	var t pb.Tenant
 	s.Load(s.Named(schema.History, tenant), &t)
 	return t.History

@@ -46,8 +46,8 @@ var (
 	Ledger = declare('x', "ledger", Shared, ByTenant, Labelled, Dispensable)
 	// ItemParts maps a large item's name and a letter to its operations, or to its undo, which needs no label.
 	ItemParts = declare('y', "item_parts", Shared, ByTenant, Labelled, Dispensable)
-	// Namesakes maps the hash of a tenant and an idempotency key to the names of the items that have that key.
-	Namesakes = declare('w', "namesakes", Shared, Mixed, Unlabelled, Essential)
+	// SameKeyItems maps the hash of a tenant and an idempotency key to the names of the items that have that key.
+	SameKeyItems = declare('w', "namesakes", Shared, Mixed, Unlabelled, Essential)
 	// FiledDeletes has a key for each delete of each item: the hash of its tenant and record, and the item's name.
 	FiledDeletes = declare('f', "filed_deletes", Shared, Mixed, Unlabelled, Essential)
 	// RescuedOps has a key for each operation of a rescued item: that hash, its log, its offset and the item's name.

@@ -6031,28 +6031,28 @@ func (x *Fork) GetPartedAt() *LogEnds {
 	return nil
 }
 
-// Namesakes lists the ledger's items that carry one idempotency key.
-type Namesakes struct {
+// SameKeyItems lists the ledger's items that carry one idempotency key.
+type SameKeyItems struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Items         [][]byte               `protobuf:"bytes,1,rep,name=items,proto3" json:"items,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Namesakes) Reset() {
-	*x = Namesakes{}
+func (x *SameKeyItems) Reset() {
+	*x = SameKeyItems{}
 	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Namesakes) String() string {
+func (x *SameKeyItems) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Namesakes) ProtoMessage() {}
+func (*SameKeyItems) ProtoMessage() {}
 
-func (x *Namesakes) ProtoReflect() protoreflect.Message {
+func (x *SameKeyItems) ProtoReflect() protoreflect.Message {
 	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -6064,12 +6064,12 @@ func (x *Namesakes) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Namesakes.ProtoReflect.Descriptor instead.
-func (*Namesakes) Descriptor() ([]byte, []int) {
+// Deprecated: Use SameKeyItems.ProtoReflect.Descriptor instead.
+func (*SameKeyItems) Descriptor() ([]byte, []int) {
 	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{55}
 }
 
-func (x *Namesakes) GetItems() [][]byte {
+func (x *SameKeyItems) GetItems() [][]byte {
 	if x != nil {
 		return x.Items
 	}
@@ -8511,8 +8511,8 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x1b\n" +
 	"\tafter_seq\x18\x02 \x01(\x04R\bafterSeq\x12\x16\n" +
 	"\x06branch\x18\x03 \x01(\fR\x06branch\x124\n" +
-	"\tparted_at\x18\x04 \x01(\v2\x17.homeport.shard.LogEndsR\bpartedAt\"!\n" +
-	"\tNamesakes\x12\x14\n" +
+	"\tparted_at\x18\x04 \x01(\v2\x17.homeport.shard.LogEndsR\bpartedAt\"$\n" +
+	"\fSameKeyItems\x12\x14\n" +
 	"\x05items\x18\x01 \x03(\fR\x05items\"\xab\x19\n" +
 	"\x05State\x12?\n" +
 	"\vshard_state\x18\x01 \x01(\v2\x1e.homeport.ownership.ShardStateR\n" +
@@ -8806,7 +8806,7 @@ var file_internal_core_shard_shardpb_shard_proto_goTypes = []any{
 	(*Watch)(nil),                      // 54: homeport.shard.Watch
 	(*WatchPeriod)(nil),                // 55: homeport.shard.WatchPeriod
 	(*Fork)(nil),                       // 56: homeport.shard.Fork
-	(*Namesakes)(nil),                  // 57: homeport.shard.Namesakes
+	(*SameKeyItems)(nil),               // 57: homeport.shard.SameKeyItems
 	(*State)(nil),                      // 58: homeport.shard.State
 	(*Leftover)(nil),                   // 59: homeport.shard.Leftover
 	(*Replay)(nil),                     // 60: homeport.shard.Replay

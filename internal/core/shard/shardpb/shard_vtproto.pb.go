@@ -2109,11 +2109,11 @@ func (m *Fork) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
-func (m *Namesakes) CloneVT() *Namesakes {
+func (m *SameKeyItems) CloneVT() *SameKeyItems {
 	if m == nil {
-		return (*Namesakes)(nil)
+		return (*SameKeyItems)(nil)
 	}
-	r := new(Namesakes)
+	r := new(SameKeyItems)
 	if rhs := m.Items; rhs != nil {
 		tmpContainer := make([][]byte, len(rhs))
 		for k, v := range rhs {
@@ -2130,7 +2130,7 @@ func (m *Namesakes) CloneVT() *Namesakes {
 	return r
 }
 
-func (m *Namesakes) CloneMessageVT() proto.Message {
+func (m *SameKeyItems) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -8644,7 +8644,7 @@ func (m *Fork) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *Namesakes) MarshalVT() (dAtA []byte, err error) {
+func (m *SameKeyItems) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -8657,12 +8657,12 @@ func (m *Namesakes) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *Namesakes) MarshalToVT(dAtA []byte) (int, error) {
+func (m *SameKeyItems) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *Namesakes) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *SameKeyItems) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -12921,7 +12921,7 @@ func (m *Fork) SizeVT() (n int) {
 	return n
 }
 
-func (m *Namesakes) SizeVT() (n int) {
+func (m *SameKeyItems) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -27102,7 +27102,7 @@ func (m *Fork) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *Namesakes) UnmarshalVT(dAtA []byte) error {
+func (m *SameKeyItems) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -27125,10 +27125,10 @@ func (m *Namesakes) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: Namesakes: wiretype end group for non-group")
+			return fmt.Errorf("proto: SameKeyItems: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: Namesakes: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: SameKeyItems: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -44950,7 +44950,7 @@ func (m *Fork) UnmarshalVTUnsafe(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *Namesakes) UnmarshalVTUnsafe(dAtA []byte) error {
+func (m *SameKeyItems) UnmarshalVTUnsafe(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -44973,10 +44973,10 @@ func (m *Namesakes) UnmarshalVTUnsafe(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: Namesakes: wiretype end group for non-group")
+			return fmt.Errorf("proto: SameKeyItems: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: Namesakes: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: SameKeyItems: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
