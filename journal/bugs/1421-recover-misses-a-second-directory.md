@@ -1,12 +1,12 @@
 # 1421. `recover` misses a second directory
 
-**Open,** with no marked test.
+**How it showed.** East was founded twice. Three of its machines served, and three others ran a fenced directory of their own. `homeport recover` offered the word that
+the former machines were off, which was false. It then stopped with "restarted on other disks", or reported success while `rival_founding` stayed.
 
-**How it shows.** East was founded twice. Three of its machines serve, and three others run a fenced directory of their own. `homeport recover` offers the word that
-the former machines are off, which is false. It then stops with "restarted on other disks", or reports success while `rival_founding` stays.
+**Cause.** `OneDirectory` knew a fenced directory only by a wait for a word. One that the other sites disown has no such wait.
 
-**Cause.** The planner's `OneDirectory` does not see the fenced directory. It is not [bug 1240](1240-recover-takes-its-own-word-for-other-disks.md), which ends with the same message.
+**Fix.** It also counts a directory that has a leader and raises `rival_machines`. So `recover` refuses, and lists the nodes of each directory. Once the fenced ones are stopped, one run makes both regions well.
 
-**A remedy that is not built.** Notice that directory, and name the nodes to stop.
+**Test.** `TestASecondDirectoryIsToldFromANodeThatHasOldNews`.
 
 **Found by** an independent test, made by a model.

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 
+	"tidewell.dev/homeport/internal/alarm"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
@@ -40,7 +41,8 @@ func ledHistory(s *pb.StatusResponse) string {
 			return wait.History
 		}
 	}
-	if s.State == "serving" {
+	// A directory that the other sites disown is fenced, though it waits for no word.
+	if s.State == "serving" || alarm.RivalMachines.In(s.Alarms) && !alarm.NoLeader.In(s.Alarms) {
 		return s.History
 	}
 	return ""
