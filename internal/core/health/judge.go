@@ -1,0 +1,134 @@
+package health
+
+import (
+	"time"
+
+	"tidewell.dev/homeport/internal/limits"
+	"tidewell.dev/homeport/internal/machine"
+)
+
+// period is the time between two reviews. One counts for twice that at most, so a pause is one bad period.
+const period = 250 * time.Millisecond
+
+// Verdict is a node's health. The zero value says that it is well.
+type Verdict struct {
+	Hung bool
+	// Slow is also set while the node is Sick.
+	Slow bool
+	Sick bool
+	// The rest is zero unless the node is Sick. Lasting says that it has had more than one bad moment.
+	Lasting bool
+	Cause   Cause
+	SickFor time.Duration
+}
+
+// Sample is what a node is waiting for at one tick of its loop.
+type Sample struct {
+	// Syncing is the age of the sync that is under way, and Working that of the oldest job of a state machine. Neither
+	// counts time for which the process stood still.
+	Syncing, Working time.Duration
+	// Lag is how long a replica has known of a commit that it has not applied. It counts only if HasLag is set.
+	Lag    time.Duration
+	HasLag bool
+	// Paths lead to the nodes that this one hears.
+	Paths []*Path
+}
+
+// Situation is where a node stands at the end of a period.
+type Situation struct {
+	// Peers are the other voters of its shards.
+	Peers []Peer
+	// Leads says that it leads a shard, and Empty that none is placed on it.
+	Leads, Empty bool
+	// Copying says that it sends or receives a whole replica.
+	Copying bool
+	// ProcessorTime is all that its process has used.
+	ProcessorTime time.Duration
+}
+
+// Peer is what another node has lately reported.
+type Peer struct {
+	Report
+	// CouldLead says that it is up, and neither Hung nor Slow.
+	CouldLead bool
+}
+
+// Report is what a node tells its peers, for them to compare themselves with.
+type Report struct {
+	// SyncTime is how long its syncs take on average to come back to its loop. It is zero while there are few.
+	SyncTime time.Duration
+	// Waits is how long it has lately waited, leaving out its one worst period.
+	Waits Waits
+}
+
+// Judge judges one node. The zero value is ready, and all its methods run on that node's loop.
+type Judge struct {
+	tickedAt      machine.Instant
+	reviewedAt    machine.Instant
+	processorTime time.Duration // at that review
+
+	waits      waitHistory
+	turnaround turnaround
+	hang       hang
+	slowness   slowness
+	sickness   sickness
+}
+
+// Synced notes how long a sync of the log took at the disk, and with its wait for the loop.
+func (j *Judge) Synced(atDisk, whole time.Duration) {
+	j.hang.synced(atDisk)
+	j.turnaround.add(atDisk, whole)
+	j.waits.add(Disk, atDisk)
+}
+
+// Tick must be called every limits.RaftTick. It asks for the situation once in a period.
+func (j *Judge) Tick(now machine.Instant, s Sample, situation func() Situation) {
+	if j.tickedAt == 0 {
+		j.tickedAt = now.Add(-limits.RaftTick)
+		j.reviewedAt = j.tickedAt
+	}
+	j.hang.tick(s)
+	j.waits.sample(now.Sub(j.tickedAt)-limits.RaftTick, s)
+	j.tickedAt = now
+	if elapsed := now.Sub(j.reviewedAt); elapsed > period-limits.RaftTick/2 {
+		j.reviewedAt = now
+		j.review(elapsed, situation())
+	}
+}
+
+func (j *Judge) review(elapsed time.Duration, s Situation) {
+	// A process that has had a third of a core is not starved of time. It has been given much to do.
+	busy := s.Copying || 3*(s.ProcessorTime-j.processorTime) >= elapsed
+	j.processorTime = s.ProcessorTime
+	elapsed = min(elapsed, 2*period)
+
+	findings := compare(j.waits.endPeriod(), s.Peers, busy)
+	behind := j.turnaround.outpaced(s.Peers) || s.Leads && findings.anyWorse()
+	if j.slowness.review(elapsed, behind, s.Leads, j.turnaround.quiet()) {
+		findings = noFindings
+	}
+	j.sickness.review(elapsed, findings, s, j.slowness.resting())
+	j.turnaround.endPeriod()
+}
+
+// TookOverFromSlow notes that a Slow peer has handed this node a group.
+func (j *Judge) TookOverFromSlow() { j.slowness.burdenedFor = probation }
+
+// Dialled notes that another node has reached this one at its own address.
+func (j *Judge) Dialled() { j.sickness.undialable = false }
+
+// NotDialled notes that so many knocks in a row, by a node that reaches others, have not arrived.
+func (j *Judge) NotDialled(knocks uint32) {
+	j.sickness.undialable = j.sickness.undialable || knocks >= mostKnocks
+}
+
+// Verdict returns the node's health.
+func (j *Judge) Verdict() Verdict {
+	v := j.sickness.verdict()
+	v.Hung = j.hang.left > 0
+	v.Slow = v.Sick || j.slowness.slow()
+	return v
+}
+
+// Report returns what the node's peers should be told.
+func (j *Judge) Report() Report { return Report{SyncTime: j.turnaround.mean, Waits: j.waits.usual} }

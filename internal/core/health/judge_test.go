@@ -1,0 +1,122 @@
+package health
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"tidewell.dev/homeport/internal/limits"
+	"tidewell.dev/homeport/internal/machine"
+)
+
+const ms = time.Millisecond
+
+// node syncs twice a tick, beside one peer.
+type node struct {
+	Judge
+	Situation
+	now machine.Instant
+	// cores is how much of a processor it uses, and lag how far behind it is in applying.
+	cores float64
+	lag   time.Duration
+}
+
+func beside(peerSync Wait) *node {
+	quick := Wait{leastWait, ms}
+	peer := Peer{Report: Report{Waits: Waits{Loop: quick, Disk: peerSync, Lag: quick}}}
+	return &node{now: 1 << 40, Situation: Situation{Peers: []Peer{peer}}}
+}
+
+func (n *node) run(d time.Duration, sync Wait) Verdict {
+	for range d / limits.RaftTick {
+		n.now = n.now.Add(limits.RaftTick)
+		n.ProcessorTime += time.Duration(n.cores * float64(limits.RaftTick))
+		n.Synced(sync.Shortest, sync.Shortest)
+		n.Synced(sync.Longest, sync.Longest)
+		n.Tick(n.now, Sample{Lag: n.lag, HasLag: true}, func() Situation { return n.Situation })
+	}
+	return n.Verdict()
+}
+
+var (
+	quickDisk  = Wait{ms, 2 * ms}
+	slowDisk   = Wait{30 * ms, 60 * ms}
+	unevenDisk = Wait{ms, 90 * ms}
+)
+
+func TestWhoIsSick(t *testing.T) {
+	for name, test := range map[string]struct {
+		own, peer Wait
+		cores     float64
+		lag       time.Duration
+		want      bool
+	}{
+		"all its syncs are slow":            {own: slowDisk, peer: quickDisk, want: true},
+		"even if it is busy":                {own: slowDisk, peer: quickDisk, cores: 1, want: true},
+		"some are slow":                     {own: unevenDisk, peer: quickDisk, want: true},
+		"but load does that":                {own: unevenDisk, peer: quickDisk, cores: 1},
+		"its peer's are as slow":            {own: slowDisk, peer: slowDisk},
+		"some of its peer's are slower":     {own: slowDisk, peer: unevenDisk},
+		"its peer has none":                 {own: slowDisk},
+		"nobody would feel it":              {own: Wait{5 * ms, 9 * ms}, peer: Wait{ms / 10, ms / 5}},
+		"it lags":                           {own: quickDisk, peer: quickDisk, lag: 200 * ms, want: true},
+		"it lags, and is busy":              {own: quickDisk, peer: quickDisk, lag: 200 * ms, cores: 1},
+		"it lags in a cell that is pressed": {own: unevenDisk, peer: unevenDisk, lag: 200 * ms},
+	} {
+		n := beside(test.peer)
+		n.cores = test.cores
+		n.lag = test.lag
+		if got := n.run(6*time.Second, test.own); got.Sick != test.want || got.Lasting != test.want {
+			t.Errorf("%s: the verdict is %+v", name, got)
+		}
+	}
+}
+
+func TestABadMomentIsNotNamedUnlessItComesAgain(t *testing.T) {
+	n := beside(quickDisk)
+	if v := n.run(3*time.Second, slowDisk); !v.Sick || v.Lasting {
+		t.Errorf("after a bad moment the verdict is %+v", v)
+	}
+	if v := n.run(shortestRecovery+time.Second, quickDisk); v != (Verdict{}) {
+		t.Errorf("after a recovery it is %+v", v)
+	}
+	n.run(3*time.Second, slowDisk)
+	if v := n.run(3*shortestRecovery, quickDisk); !v.Lasting {
+		t.Errorf("long after a relapse it is %+v", v)
+	}
+}
+
+func TestALeaderIsSickOnlyIfItCannotGiveUpItsGroups(t *testing.T) {
+	n := beside(quickDisk)
+	n.Leads = true
+	if v := n.run(leaderSickAfter-time.Second, unevenDisk); !v.Slow || v.Sick {
+		t.Errorf("at first the verdict is %+v", v)
+	}
+	if v := n.run(2*time.Second, unevenDisk); !v.Lasting {
+		t.Errorf("later it is %+v", v)
+	}
+}
+
+func TestWaitsThatCameWithTheGroupsCountForNothing(t *testing.T) {
+	n := beside(quickDisk)
+	n.Leads = true
+	n.TookOverFromSlow()
+	if v := n.run(time.Minute, unevenDisk); v != (Verdict{}) {
+		t.Errorf("the verdict is %+v", v)
+	}
+}
+
+func TestEachRelapseMakesTheRestLonger(t *testing.T) {
+	var s slowness
+	var rests []time.Duration
+	for _, wellFor := range []time.Duration{0, 0, shortestRest / 2, 0, 2 * longestRest} {
+		s.review(wellFor, false, true, false)
+		s.review(slowTimeout, true, true, false)
+		rests = append(rests, s.left)
+		s.review(s.left, false, false, false)
+	}
+	want := []time.Duration{shortestRest, 4 * shortestRest, longestRest, longestRest, shortestRest}
+	if !slices.Equal(rests, want) {
+		t.Errorf("the rests lasted %v, want %v", rests, want)
+	}
+}
