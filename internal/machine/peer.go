@@ -69,6 +69,8 @@ const (
 	TopicStopping    Topic = 18 // a node's notice to its region that it is about to stop
 	TopicLeaseRaft   Topic = 24 // as TopicRaft, for the directory, on which the lease depends
 	TopicArriving    Topic = 32 // the transport's own notice that more of a large TopicMirror message has come
+	TopicKnock       Topic = 26 // the directory's test of whether a node can be dialled
+	TopicKnockAnswer Topic = 27 // that it can
 )
 
 // ArrivingBytes is how much comes between two notices of TopicArriving. The last part, which is at least as long, is
@@ -94,6 +96,8 @@ const (
 	LaneReads
 	LanePages
 	LaneBulk
+	// LaneKnock is opened only toward the node that is to be tested. Answers take another.
+	LaneKnock
 )
 
 // ForCallers reports whether a lane carries callers' requests and answers, which nothing in the core bounds.
@@ -112,6 +116,8 @@ func (t Topic) Lane() Lane {
 		return LanePages
 	case TopicSnapshot, TopicSeed, TopicRemoteBody, TopicTopology, TopicRepair, TopicGap, TopicParcel:
 		return LaneBulk
+	case TopicKnock:
+		return LaneKnock
 	default:
 		return LaneControl
 	}

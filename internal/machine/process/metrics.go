@@ -29,6 +29,8 @@ var topicNames = [...]string{
 	machine.TopicRemotePage:  "far_page",
 	machine.TopicLeaseRaft:   "lease_raft",
 	machine.TopicParcel:      "parcel",
+	machine.TopicKnock:       "knock",
+	machine.TopicKnockAnswer: "knock_answer",
 }
 
 // known folds the topics of later versions into one, to bound the labels.

@@ -25,6 +25,7 @@ import (
 	"tidewell.dev/homeport/internal/machine"
 	"tidewell.dev/homeport/internal/system/clock"
 	"tidewell.dev/homeport/internal/system/threads"
+	"tidewell.dev/homeport/internal/system/usage"
 )
 
 // Config says who a process is and how it meets its peers.
@@ -85,6 +86,8 @@ func (p *Process) Wall() time.Time      { return time.Now() }
 func (p *Process) Cores() int           { return threads.Limit() }
 func (p *Process) Spare() float64       { return threads.Spare() }
 func (p *Process) Log() *slog.Logger    { return p.config.Log }
+
+func (p *Process) ProcessorTime() time.Duration { return usage.CPU() }
 
 func (p *Process) Observe(stage machine.Stage, took time.Duration) {
 	p.loop.metrics.stages[stage].Observe(took.Seconds())

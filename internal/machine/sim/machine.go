@@ -23,19 +23,22 @@ type Machine struct {
 	WallError time.Duration
 	// Processor, if set, makes the machine's work take time. Otherwise all of it is instant.
 	Processor *Processor
+	// Undialable has it receive only on the connections that it has opened itself, by sending.
+	Undialable bool
 
-	world    *World
-	self     machine.Sender
-	origin   machine.Instant
-	rate     float64
-	log      *slog.Logger
-	handlers map[machine.Topic]func(machine.Sender, []byte)
-	arrivals map[connection]time.Duration
-	dead     bool
-	paused   bool
-	held     []func()
-	hung     bool
-	hanging  []func() // the work that waits for a hung disk
+	world     *World
+	self      machine.Sender
+	origin    machine.Instant
+	rate      float64
+	log       *slog.Logger
+	handlers  map[machine.Topic]func(machine.Sender, []byte)
+	arrivals  map[connection]time.Duration
+	dead      bool
+	paused    bool
+	throttled bool
+	held      []func()
+	hung      bool
+	hanging   []func() // the work that waits for a hung disk
 
 	executing, working bool // an event of its own; one that is off the loop
 }
@@ -92,14 +95,38 @@ func (m *Machine) LoseTime(d time.Duration) { m.origin = m.origin.Add(-d) }
 
 // Resume lets what was held back run, in order.
 func (m *Machine) Resume() {
+	m.paused = false
+	m.runHeld()
+}
+
+func (m *Machine) stopped() bool { return m.paused || m.throttled }
+
+func (m *Machine) runHeld() {
 	held := m.held
-	m.paused, m.held = false, nil
+	m.held = nil
 	if m.Processor != nil {
 		m.Processor.work(m)
 	}
 	for _, f := range held {
 		m.run(f)
 	}
+}
+
+// Throttle lets the process run only for the first part of each period, as a quota of processor time does, until the
+// returned function is called. It is apart from Pause, so either may end while the other lasts.
+func (m *Machine) Throttle(runs, period time.Duration) (end func()) {
+	ended := false
+	var cycle func()
+	cycle = func() {
+		m.throttled = false
+		m.runHeld()
+		if !ended && !m.dead {
+			m.world.After(runs, func() { m.throttled = !ended })
+			m.world.After(period, cycle)
+		}
+	}
+	cycle()
+	return func() { ended = true }
 }
 
 // HangDisk holds back all work that is given to Go from now on, until FreeDisk. The loop runs on.
@@ -120,7 +147,7 @@ func (m *Machine) Reconnect() { clear(m.arrivals) }
 func (m *Machine) run(f func()) {
 	switch {
 	case m.dead:
-	case m.paused:
+	case m.stopped():
 		m.held = append(m.held, f)
 	case m.Processor != nil:
 		m.Processor.enqueue(m, f)
@@ -160,6 +187,12 @@ func (m *Machine) Cores() int { return 1 }
 
 // Spare implements machine.Machine.
 func (m *Machine) Spare() float64 { return 1 }
+func (m *Machine) ProcessorTime() time.Duration {
+	if m.Processor == nil {
+		return 0
+	}
+	return m.Processor.used
+}
 
 func (m *Machine) Observe(machine.Stage, time.Duration) {}
 
@@ -187,6 +220,9 @@ func (m *Machine) SendCopy(to machine.Peer, topic machine.Topic, body []byte) {
 func (m *Machine) deliver(target *Machine, topic machine.Topic, body []byte) {
 	w := m.world
 	if target == nil || m.dead || target.self.Peer != m.self.Peer && w.Blocked != nil && w.Blocked(m.self.Peer, target.self.Peer) {
+		return
+	}
+	if _, open := target.arrivals[connection{m, topic.Lane()}]; target.Undialable && target != m && !open {
 		return
 	}
 	c := connection{target, topic.Lane()}

@@ -14,6 +14,7 @@ type Processor struct {
 	queue           []func()
 	busy, executing bool
 	charged         time.Duration
+	used            time.Duration
 }
 
 func (p *Processor) enqueue(m *Machine, f func()) {
@@ -22,14 +23,16 @@ func (p *Processor) enqueue(m *Machine, f func()) {
 }
 
 func (p *Processor) work(m *Machine) {
-	if p.busy || len(p.queue) == 0 || m.dead || m.paused {
+	if p.busy || len(p.queue) == 0 || m.dead || m.stopped() {
 		return
 	}
 	f := p.queue[0]
 	p.queue[0], p.queue, p.busy = nil, p.queue[1:], true
 	p.executing = true
 	m.execute(f)
-	m.world.After(p.PerEvent+p.elapsed(), func() {
+	took := p.PerEvent + p.elapsed()
+	p.used += took
+	m.world.After(took, func() {
 		p.busy = false
 		p.work(m)
 	})
