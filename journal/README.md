@@ -92,6 +92,7 @@ sketch that we began from, and *the peak* is [benchmarks/workloads/peak.json](..
 - [Cells of three](decisions/placement-in-cells.md): placing shards so that a node has two peers (*partly superseded*)
 - [Following the load](decisions/following-the-load.md): leaderships that come to rest, and which shard leaves a busy cell (*superseded*)
 - [Who leads a shard](decisions/who-leads.md): one policy in place of five rules, and why the first balancer went (*partly superseded*)
+- [One judgement of a node's health](decisions/one-judgement-of-health.md): telling a sick node from a busy one, and giving up a move
 - [Lasting imbalance](decisions/lasting-imbalance.md): shards move for load and size again, copies go side by side, and a rebuild fills no disk
 - [A full disk, and a small budget](decisions/a-full-disk-and-a-small-budget.md): a reserve to start in, and where 128 MiB went (*partly superseded*)
 - [Shedding load](decisions/shedding-load.md): refusing early, at the expense of whoever floods (*superseded*)
@@ -735,6 +736,8 @@ what that cost, which test shows it and who found it.
 - [1561. Every start raised `link_down`](bugs/1561-every-start-raised-link-down.md)
 - [1562. A stall just after the founding needs `recover`](bugs/1562-a-stall-just-after-the-founding-needs-recover.md)
 - [1660. A new CPU limit was ignored](bugs/1660-a-new-cpu-limit-was-ignored.md)
+- [1313. A node that nobody could dial held up repairs](bugs/1313-an-undialable-node-held-up-repairs.md)
+- [1314. One follower's slow disk slowed reads with a token](bugs/1314-one-slow-disk-slowed-reads.md)
 - [1330. No build with Go 1.27](bugs/1330-no-build-with-go-1-27.md)
 - [1332. The example shop hung on a new item after a takeover](bugs/1332-the-shop-hung-on-a-new-item-after-a-takeover.md)
 - [1333. Generated types refused a commit's condition](bugs/1333-generated-types-refused-a-condition.md)

@@ -107,6 +107,14 @@ groups:
           summary: "{{ $labels.instance }} has replicas that are behind, or its region is catching up."
           runbook: docs/runbooks/disk-lost.md
 
+      - alert: HomeportNodeSick
+        expr: homeport_node_sick == 1
+        for: 2m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} is far slower than the other nodes of its cell, or cannot be dialled."
+          runbook: docs/runbooks/node-sick.md
+
       - alert: HomeportShardsWithoutLeader
         expr: min by (site) (homeport_region_shards_silent) > 0
         for: 1m

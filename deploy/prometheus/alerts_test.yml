@@ -146,6 +146,18 @@ tests:
           - exp_labels: {severity: ticket}
             exp_annotations: {summary: "12 stranded writes wait for a decision.", runbook: docs/runbooks/reconciling.md}
 
+  - name: a node has a bad moment, and later stays sick
+    interval: 1m
+    input_series:
+      - {series: 'homeport_node_sick{site="east",instance="e0"}', values: 0 1 0 0 1x10}
+    alert_rule_test:
+      - {eval_time: 2m, alertname: HomeportNodeSick}
+      - eval_time: 8m
+        alertname: HomeportNodeSick
+        exp_alerts:
+          - exp_labels: {severity: ticket, site: east, instance: e0}
+            exp_annotations: {summary: "e0 is far slower than the other nodes of its cell, or cannot be dialled.", runbook: docs/runbooks/node-sick.md}
+
   - name: a witness restarts, and later is gone
     interval: 1m
     input_series:

@@ -36,6 +36,8 @@ const (
 	NoSecondReplica       Code = "no_second_replica"
 	NoGrant               Code = "no_grant"
 	NodesApart            Code = "nodes_apart"
+	NodeSick              Code = "node_sick"
+	MoveStuck             Code = "move_stuck"
 	DirectoryHeld         Code = "directory_held"
 	CredentialsUnrecorded Code = "credentials_unrecorded"
 	ShardsEmpty           Code = "shards_empty"

@@ -13,6 +13,7 @@ import (
 	"tidewell.dev/homeport/internal/alarm"
 	"tidewell.dev/homeport/internal/core/frontdoor/quota"
 	"tidewell.dev/homeport/internal/core/frontdoor/router"
+	"tidewell.dev/homeport/internal/core/health"
 	"tidewell.dev/homeport/internal/core/raft/admission"
 	"tidewell.dev/homeport/internal/core/raft/replica"
 	"tidewell.dev/homeport/internal/core/region/directory"
@@ -242,6 +243,7 @@ type Vitals struct {
 	HoldsLease  bool
 	LeaseLapses uint64
 	Pressure    replica.Pressure
+	Health      health.Verdict
 	Replicas    []replica.ReplicaReport
 	// Repaired counts the damaged values that this process has fetched again.
 	Repaired uint64
@@ -252,6 +254,7 @@ type Vitals struct {
 // Vitals runs on the loop.
 func (c *Core) Vitals() Vitals {
 	v := Vitals{Standing: c.lease.Standing(), Pressure: c.host.Pressure(), Replicas: c.host.Replicas(), Repaired: c.host.Repaired()}
+	v.Health = c.host.Health()
 	v.HoldsLease, v.LeaseLapses = c.lease.Holds(v.Standing.Term), c.lease.Lapses()
 	for s := range c.router.Replicas {
 		if s.Status().Leading {

@@ -173,6 +173,8 @@ func (s sink) node(v *core.Vitals) {
 	s.gauge("homeport_copies_behind", "Those that are not current, or do not vote yet.", float64(behind))
 	s.gauge("homeport_shards_led", "Shards that this node leads.", float64(len(v.Led)))
 	s.gauge("homeport_shards_halted", "Those that stopped on a log entry that broke a tenant's order.", float64(halted))
+	s.gauge("homeport_node_slow", "1 while this node would lead worse than its peers.", truth(v.Health.Slow))
+	s.gauge("homeport_node_sick", "1 while it is far slower than they are, or cannot be dialled.", truth(v.Health.Sick))
 	s.gauge("homeport_store_stalled", "1 while syncs hang or are very slow.", truth(v.Pressure.Stalled))
 	s.gauge("homeport_store_strained", "1 while compaction is behind.", truth(v.Pressure.Strained))
 	if v.Pressure.DiskTotal > 0 {

@@ -2,7 +2,7 @@
 
 2027-01-05
 
-> Partly superseded by [Lasting imbalance](lasting-imbalance.md): shards move for their load again, though leadership does not.
+> Partly superseded by [Lasting imbalance](lasting-imbalance.md): shards move for their load again, though leadership does not. Slowness is now [judged in one package](one-judgement-of-health.md).
 
 **The problem.** Five rules could move a shard's leadership, and each had its own timers and its own exceptions for the others.
 A [slow node](../findings/the-slowest-percent.md) gave its groups away. A [handicap](handing-over.md) moved them for a full disk. Unanswered probes and

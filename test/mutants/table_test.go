@@ -1130,17 +1130,17 @@ var mutants = []mutant{
 	},
 	{
 		"judge a node by its mean sync, which callers can raise",
-		[]edit{{"raft/replica/slow.go", "ours := h.turnaround.quickest", "ours := h.turnaround.mean"}},
+		[]edit{{"health/slow.go", "ours := t.quickest", "ours := t.mean"}},
 		catcher{"internal/core/raft/replica", "TestALeaderWhoseCoresAreFullKeepsItsGroups"},
 	},
 	{
 		"let a slow node go on leading",
-		[]edit{{"raft/replica/handover.go", "Slow: h.slow() && g.id != DirectoryGroup", "Slow: false"}},
+		[]edit{{"raft/replica/handover.go", " || verdict.Slow && g.id != DirectoryGroup", " && false"}},
 		catcher{"internal/core/raft/replica", "TestASlowNodeGivesUpEachLeadershipOnceAndLaterGetsItBack"},
 	},
 	{
 		"pass on groups that make every leader slow",
-		[]edit{{"raft/replica/slow.go", "if el.candidateOn(from).Slow {", "if false {"}},
+		[]edit{{"raft/replica/health.go", "if el.candidateOn(from).Slow {", "if false {"}},
 		catcher{"internal/core/raft/replica", "TestLeadershipComesToRestUnderLoad"},
 	},
 	{

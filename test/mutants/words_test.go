@@ -69,7 +69,7 @@ var wordMutants = []mutant{
 	},
 	{
 		"stalls: rebuild a replica only in its own cell",
-		[]edit{{"region/directory/moves.go", "staying, st.goal.names(),", "staying, target,"}},
+		[]edit{{"region/directory/moves.go", "!slices.ContainsFunc(st.candidates(staying, target), worthAWait)", "false"}},
 		catcher{"test/stories/requests", "TestAReplicaIsRebuiltInAnotherCellIfItsOwnHasNoRoom"},
 	},
 	{

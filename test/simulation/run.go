@@ -305,6 +305,7 @@ func (r *run) overlapFaults(operator temper) {
 	r.planBadLinks(rand.New(rand.NewPCG(r.seed, 2)))
 	r.planBlowsAtLeaders(rand.New(rand.NewPCG(r.seed, 3)))
 	r.planNoRoom(rand.New(rand.NewPCG(r.seed, 5)))
+	r.planSickNodes(rand.New(rand.NewPCG(r.seed, 1460)))
 	r.planRareDisasters(rand.New(rand.NewPCG(r.seed, 41)))
 	r.planDamage(rand.New(rand.NewPCG(r.seed, 61)))
 	r.planFurtherFaults(rand.New(rand.NewPCG(r.seed, 71)))

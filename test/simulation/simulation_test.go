@@ -142,6 +142,16 @@ func TestSeedsOfOldClusters(t *testing.T) {
 	runAll(t, list)
 }
 
+func TestSeedsWithSickNodes(t *testing.T) {
+	var list []uint64
+	for i := range max(*seeds/5, 1) {
+		for _, kind := range []uint64{0, firstCellsSeed} {
+			list = append(list, sickSeeds+kind+*from+i)
+		}
+	}
+	runAll(t, list)
+}
+
 func TestSeedsWithCopies(t *testing.T) {
 	var list []uint64
 	for i := range *seeds {

@@ -14,6 +14,7 @@
 //	olddisks     power losses, old and empty disks, forks, and the operator's words
 //	copies       machines that are replaced while they still run
 //	damage       disks that give back wrong bytes, or none
+//	health       nodes that are alive and of no use, and moves of replicas that get nowhere
 //	budgets      full disks, memory and quotas
 //	credentials  rotation and revocation
 package stories

@@ -77,6 +77,8 @@ var Examples = []Example{
 		raise(west, alarm.WritersOverlapped)
 	}},
 	{"a node is down", "disk-lost", true, func(east, _ *status) { east.NodesSilent = []string{"east-1"} }},
+	{"a node is sick", "node-sick", true, func(east, _ *status) { raise(east, alarm.NodeSick) }},
+	{"a move is stuck", "node-sick", true, func(east, _ *status) { raise(east, alarm.MoveStuck) }},
 	{"replicas are behind", "disk-lost", true, func(east, _ *status) { east.CopiesBehind = 3 }},
 	{"settings differ", "settings-differ", true, func(east, _ *status) { raise(east, alarm.SettingsDiffer) }},
 	{"the witness refuses", "witness-gone", true, func(_, west *status) { raise(west, alarm.WitnessRefuses) }},

@@ -13,7 +13,8 @@ import (
 // that, but reads with a token would still wait for it, and the others would take the time that it needs to finish.
 const caughtUpWithin = 4 * limits.RaftHeartbeat
 
-// behind lists the shards that are placed on this node, and whose reads clients should send to another replica for now.
+// behind lists the shards that are placed on this node, and whose reads clients should send to another replica for now:
+// those that are not current, and all of them while the node is sick.
 //
 // A replica that is not current passes its reads on to the leader, by way of both nodes' loops. That costs the leader
 // many times what a client's own read does, just when it is also sending the replica its log.
@@ -40,7 +41,7 @@ func (b *behind) review() {
 		if _, was := slices.BinarySearch(before, id); was {
 			until = now.Add(limits.StaleAfter - caughtUpWithin)
 		}
-		if s := b.local.shards[id].Load(); s != nil && s.Current(until) {
+		if s := b.local.shards[id].Load(); s != nil && s.Current(until) && !b.local.host.Health().Sick {
 			continue
 		}
 		// A node that has yet to hear from its directory may be placed anywhere.

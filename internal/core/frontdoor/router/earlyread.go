@@ -27,6 +27,9 @@ func (r *reader) considerEarly(j *job, s *shard.Shard, response *pb.Response) {
 	case (over || r.mirror.Lag(s.ID) > wait) && r.remote.passRemote(j, response):
 	case over:
 		r.jobs.respond(j, response)
+	case r.betterAtLeader(j, s):
+		j.Floor = max(j.Floor, s.AppliedIndex()) // so that this node shows no less than it did
+		r.relay.pass(j, s, response)
 	default:
 		j.fallback = response
 		r.await(j, s, j.began.Add(wait))
@@ -34,6 +37,13 @@ func (r *reader) considerEarly(j *job, s *shard.Shard, response *pb.Response) {
 			r.inquire(j, s, func() {}) // The read goes on waiting meanwhile.
 		}
 	}
+}
+
+// betterAtLeader reports whether a read would wait here for a sick node's replica, and has yet to try another.
+func (r *reader) betterAtLeader(j *job, s *shard.Shard) bool {
+	status := s.Status()
+	follows := status.Leader != "" && !status.Leading
+	return follows && j.source == client && j.hops == 0 && r.local.host.Health().Sick
 }
 
 // await parks a read until its entry is applied, or its wait is over.

@@ -1,11 +1,13 @@
 package replica
 
+import "tidewell.dev/homeport/internal/core/health"
+
 // A state machine and its keys have one writer at a time: a job that applies entries, a checkpoint that settles them,
 // or whatever replaces or erases them. The loop never waits for that writer. What needs the state machine next joins a
 // queue, and Raft goes on meanwhile.
 
 // stuckFor is how long a leader's state machine may be busy with one job before the leader gives way.
-const stuckFor = 3 * hungSync
+const stuckFor = 3 * ticks(health.HungAfter/tick)
 
 func (g *Group) busy() bool { return g.busySince != 0 }
 
@@ -48,11 +50,7 @@ func (g *Group) release() {
 // never notice it. Nor can the leader hand over in the usual way, which begins by applying all that it has proposed.
 func (h *Host) watchWorkers() {
 	for _, g := range h.sorted {
-		if !g.busy() || g.node == nil || h.now-g.busySince <= hungSync {
-			continue
-		}
-		h.syncer.stall()
-		if g.lead != nil && h.now-g.busySince > stuckFor && g.elector.replaceable() {
+		if g.lead != nil && g.node != nil && g.busy() && h.now-g.busySince > stuckFor && g.elector.replaceable() {
 			g.replicator.stepDown("it cannot apply its entries")
 		}
 	}

@@ -31,12 +31,15 @@ type currency struct {
 	unapplied []commitProof
 	// linkedUntil is limits.StaleAfter past the last time that the replica was current and had no broken link.
 	linkedUntil machine.Instant
+	// keptUp says that its lag counts against the node. See health.go.
+	keptUp bool
 }
 
 // commitProof says that nothing after an index had been committed by an instant.
 type commitProof struct {
-	index uint64
-	by    machine.Instant
+	index  uint64
+	by     machine.Instant
+	madeAt machine.Instant
 }
 
 // standings is what a peer's latest heartbeat said.
@@ -219,7 +222,7 @@ func (pv *prover) latestCommit() (proof commitProof) {
 		if s, after := pv.standingOf(node); s != nil && s.Term <= pv.term() {
 			instants[i] = after
 			if s.Term == pv.term() && s.Commit != 0 {
-				proof = commitProof{s.Commit, after}
+				proof = commitProof{index: s.Commit, by: after, madeAt: pv.host.m.Now()}
 			}
 		}
 	}

@@ -2,10 +2,10 @@ package replica
 
 import (
 	"slices"
-	"time"
 
 	"tidewell.dev/homeport/internal/core/raft/replica/replicapb"
 	"tidewell.dev/homeport/internal/core/raft/replica/succession"
+	"tidewell.dev/homeport/internal/machine"
 )
 
 // This file gathers what package succession needs to choose a leader, and carries out its choice.
@@ -27,9 +27,11 @@ type fitness struct {
 // reviewFitness runs before each round of heartbeats. A replica lags if it has not applied what was committed at the
 // round before.
 func (h *Host) reviewFitness() {
+	verdict := h.Health()
 	for _, g := range h.sorted {
-		// The directory's leader has little to do, and a new one costs the region a lease's renewal. So it may be slow.
-		own := succession.Handicap{DiskFull: h.pressure.Load().OnReserve, Slow: h.slow() && g.id != DirectoryGroup}
+		// The directory's leader has little to do, and a new one costs the region a lease's renewal. So it may be Slow.
+		own := succession.Handicap{DiskFull: h.pressure.Load().OnReserve}
+		own.Slow = verdict.Sick || verdict.Slow && g.id != DirectoryGroup
 		own.NearlyFull = h.pressure.Load().DiskFull && g.id != DirectoryGroup
 		if h.config.Handicap != nil {
 			own.LinkFaults = h.config.Handicap(g.id)
@@ -99,12 +101,12 @@ func (el *elector) replaceable() bool {
 // standingClaim is a follower's claim, and when it began.
 type standingClaim struct {
 	claim succession.Claim
-	since ticks
+	since machine.Instant // not ticks, since those of a starved leader are few
 }
 
 // reviewClaims returns the followers that have a claim to lead. Any other's starts anew when it next has one.
 func (el *elector) reviewClaims(own succession.Handicap) (claimants []succession.Candidate) {
-	l, now := el.lead, el.host.now
+	l, now := el.lead, el.host.m.Now()
 	before := l.claims
 	l.claims = map[string]standingClaim{}
 	for _, p := range el.placedVoters() {
@@ -115,7 +117,7 @@ func (el *elector) reviewClaims(own succession.Handicap) (claimants []succession
 				standing = standingClaim{why, now}
 			}
 			l.claims[p.name] = standing
-			c.ClaimedFor = time.Duration(now-standing.since) * tick
+			c.ClaimedFor = now.Sub(standing.since)
 			c.CaughtUp = el.replicator.caughtUp(p.name)
 			claimants = append(claimants, c)
 		}
@@ -140,7 +142,7 @@ func (el *elector) tendHandOver() bool {
 		el.returns = 0
 	}
 	next, why := succession.ChooseSuccessor(own, el.reviewClaims(own), succession.Backoff{
-		Failures: l.failures, Returns: el.returns, Idle: h.turnaround.mean == 0,
+		Failures: l.failures, Returns: el.returns, Idle: h.judge.Report().SyncTime == 0,
 		Steady: h.config.NeedsSteadyLead != nil && h.config.NeedsSteadyLead(),
 	})
 	if why == succession.NoClaim || h.now < l.handOverAt {

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"tidewell.dev/homeport/internal/core/call"
+	"tidewell.dev/homeport/internal/core/health"
 	"tidewell.dev/homeport/internal/core/raft/replica/folder"
 	"tidewell.dev/homeport/internal/core/raft/replica/replicapb"
 	"tidewell.dev/homeport/internal/core/raft/wal"
@@ -93,14 +94,16 @@ type Host struct {
 	syncer     syncer
 	watermark  watermark
 	disks      diskRecords
-	turnaround turnaround
 	commitTime time.Duration
 	rounds     *machine.Throttle
 	proposing  []*Group // in the next round
 	lingering  []*Group // for a later one
-	respite    respite
 	readBacks  readBackQueue
 	scans      keyScans
+
+	judge     health.Judge
+	verdict   health.Verdict  // at the last tick
+	watchedAt machine.Instant // that tick
 
 	saves      int // that are under way; see saveLargest
 	compacting bool
@@ -136,6 +139,7 @@ type Host struct {
 	hurriedUntil ticks
 	sending      []*outgoing
 	receiving    int // snapshots
+	chunksCopied uint64
 	warnOfRoomAt ticks
 	purgeLogAt   ticks
 
@@ -313,14 +317,13 @@ func (h *Host) tick() {
 	h.now++
 	h.m.After(tick, h.tick)
 
-	h.syncer.watch()
+	h.watchHealth()
 	h.watchWorkers()
 	h.watchScans()
 	h.newlyUnfiled.run()
 	h.saveLargest()
 	h.tendDiskRecords()
 	h.armWatermark()
-	h.watchSpeed()
 	for _, g := range h.sorted {
 		g.repairer.tendRepair()
 		g.logMender.tendKept()

@@ -2,9 +2,9 @@ package replica
 
 import (
 	"slices"
-	"time"
 
 	"tidewell.dev/homeport/internal/codec"
+	"tidewell.dev/homeport/internal/core/health"
 	"tidewell.dev/homeport/internal/core/raft/replica/replicapb"
 	"tidewell.dev/homeport/internal/limits"
 	"tidewell.dev/homeport/internal/machine"
@@ -37,19 +37,23 @@ type peer struct {
 	// refusedFrom is where the peer last said that this node's name is taken, if it has. See duplicate.go.
 	refusedFrom machine.Peer
 
-	heard      bool // lately
-	hearsUs    bool
-	stalled    bool
-	turnaround time.Duration
-	room       peerRoom
-	handicaps  map[GroupID]*replicapb.Handicap
-	standings  standings
-	calendar   calendarReading
-	changedAt  ticks // when it last came up or went down
+	heard     bool // lately
+	hearsUs   bool
+	stalled   bool
+	report    health.Report
+	path      health.Path
+	room      peerRoom
+	handicaps map[GroupID]*replicapb.Handicap
+	standings standings
+	calendar  calendarReading
+	changedAt ticks // when it last came up or went down
 
 	// unansweredSince is when the first roll call since its last answer was made. See rollcall.go.
 	unansweredSince ticks
 	clogged         bool
+
+	// transferFailed says that it has left a snapshot unanswered or refused it, since it last took a chunk.
+	transferFailed bool
 
 	wantedUntil ticks
 	askedUntil  ticks
@@ -128,7 +132,8 @@ func (p *peer) heartbeat() {
 		return
 	}
 	heartbeat := &replicapb.NodeHeartbeat{Wanted: h.now <= p.wantedUntil, Stalled: h.cannotLead(), Farewell: h.closed}
-	heartbeat.TurnaroundUs, heartbeat.Handicaps = uint32(h.turnaround.mean.Microseconds()), h.handicapsFor(p)
+	heartbeat.Handicaps = h.handicapsFor(p)
+	p.tellHealth(heartbeat)
 	heartbeat.Clock, heartbeat.UnixMs = int64(h.m.Now()), h.m.Wall().UnixMilli()
 	h.tellRoom(heartbeat)
 	h.tellMajorityMet(heartbeat)
@@ -159,7 +164,7 @@ func (h *Host) receiveNodeHeartbeat(from machine.Sender, body []byte) {
 	if !p.admits(from, &heartbeat) {
 		return
 	}
-	p.turnaround = time.Duration(heartbeat.TurnaroundUs) * time.Microsecond
+	p.hearHealth(&heartbeat)
 	p.hearHandicaps(heartbeat.Handicaps)
 	p.hearStandings(&heartbeat)
 	p.hearRoom(&heartbeat)
@@ -186,6 +191,7 @@ func (p *peer) reborn(bootID uint64) {
 	p.admitsUs = false
 	p.link = link{}
 	p.punctuality = punctuality{}
+	p.path = health.Path{}
 	p.metAt, p.metMajorityAt = h.m.Now(), 0
 	for _, g := range h.sorted {
 		delete(g.verifier.reports, p.name)

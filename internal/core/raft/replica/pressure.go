@@ -52,7 +52,7 @@ func (g *Group) StoredBytes() uint64 { return g.host.StoredBytes(g.id) }
 func (h *Host) probeDisk() {
 	h.store.Engine().CheckSomeHits()
 	p := *h.pressure.Load()
-	p.Stalled = h.syncer.stalled()
+	p.Stalled = h.Health().Hung
 	h.pressure.Store(new(p))
 	if h.probing {
 		return
@@ -82,7 +82,7 @@ func (h *Host) probeDisk() {
 			h.m.Log().Warn("room on the disk changed", "full", p.DiskFull, "on_reserve", p.OnReserve, "free_bytes",
 				p.DiskFree)
 		}
-		h.probing, p.Stalled = false, h.syncer.stalled()
+		h.probing, p.Stalled = false, h.Health().Hung
 		h.pressure.Store(&p)
 		h.liveBytes = stats.LiveBytes
 		if stats.CompactionDue && !h.compacting {

@@ -17,7 +17,7 @@ func (h *Host) Resign() {
 }
 
 // cannotLead is what the node's heartbeats call stalled.
-func (h *Host) cannotLead() bool { return h.resigned || h.syncer.stalled() }
+func (h *Host) cannotLead() bool { return h.resigned || h.Health().Hung }
 
 // HandingOver reports whether the node still leads a group that a peer could lead.
 func (h *Host) HandingOver() bool {

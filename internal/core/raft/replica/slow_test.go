@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -111,21 +110,5 @@ func TestASuccessorThatLaterBecomesSlowGivesWayToo(t *testing.T) {
 		if l.status.Leading {
 			t.Errorf("%s still leads group %d", successor.name, id)
 		}
-	}
-}
-
-func TestEachRelapseMakesTheRestLonger(t *testing.T) {
-	var r respite
-	var rests []ticks
-	for _, wellFor := range []ticks{0, 0, shortestRest / 2, 0, 2 * longestRest} {
-		for range wellFor / speedPeriod {
-			r.pass(speedPeriod)
-		}
-		r.extend()
-		rests = append(rests, r.left)
-		r.pass(r.left)
-	}
-	if want := []ticks{shortestRest, 4 * shortestRest, longestRest, longestRest, shortestRest}; !slices.Equal(rests, want) {
-		t.Errorf("the rests lasted %v ticks, want %v", rests, want)
 	}
 }

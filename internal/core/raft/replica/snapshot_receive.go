@@ -124,6 +124,7 @@ func (sn *snapshotter) receiveChunk(from *peer, id uint64, chunk *replicapb.Chun
 		sn.sendReply(from, id, replicapb.Reply_REFUSED)
 		return
 	}
+	h.chunksCopied += min(in.chunks, 1)
 	in.chunks++
 	in.bytes += int64(len(chunk.Pairs))
 	in.deadline = h.now + transferTimeout

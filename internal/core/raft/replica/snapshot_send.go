@@ -53,6 +53,7 @@ func (sn *snapshotter) tendOutgoing(node string, f *follower, progress tracker.P
 	h := sn.host
 	if f.outgoing != nil {
 		if h.now > f.outgoing.deadline {
+			f.outgoing.to.transferFailed = true
 			sn.abortOutgoing(f)
 		}
 		return
@@ -69,6 +70,9 @@ func (sn *snapshotter) tendOutgoing(node string, f *follower, progress tracker.P
 	if !needed || sn.holder.spoiled || sn.holder.stateless || sn.holder.wantsSnapshot() || h.now < f.offerAt ||
 		len(h.sending) >= transfersAtOnce {
 		return
+	}
+	if slices.ContainsFunc(h.sending, func(o *outgoing) bool { return o.to.name == node && o.to.transferFailed }) {
+		return // A node that takes nothing must not keep the others waiting.
 	}
 	o := &outgoing{id: h.m.Random(), to: h.peer(node), seed: seed, next: sn.id.Prefix(), deadline: h.now + transferTimeout}
 	f.outgoing = o
@@ -124,20 +128,41 @@ func (sn *snapshotter) receiveReply(from *peer, id uint64, r *replicapb.Reply) {
 	}
 	switch {
 	case r.Verdict == replicapb.Reply_MORE && o.next != nil:
+		sn.host.noteChunkTaken(o)
 		o.deadline, sn.lead.reached[from.name] = sn.host.now+transferTimeout, o.index
 		sn.host.m.After(sn.rest(o), func() { sn.sendChunk(f, o) })
 	case r.Verdict == replicapb.Reply_DONE:
+		sn.host.noteChunkTaken(o)
 		sn.abortOutgoing(f)
 		f.seeded = f.seeded || o.seed
 		f.sentWhole = false
 		f.wantsSnapshot = false
 		sn.replicator.resetProgress(from.name)
 	default:
+		from.transferFailed = true
 		sn.abortOutgoing(f)
 		if r.Term > sn.term() {
 			sn.replicator.yieldToTerm(r.Term)
 		}
 	}
+}
+
+func (h *Host) noteChunkTaken(o *outgoing) {
+	if o.chunks > 0 {
+		h.chunksCopied++
+		o.to.transferFailed = false
+	}
+}
+
+// Copying tells how snapshots get on. chunks counts those that this node has exchanged, but for a first one that was
+// never answered. failing names the nodes that have taken none since a snapshot to them last failed.
+func (h *Host) Copying() (chunks uint64, failing []string) {
+	for _, p := range h.peerList {
+		if p.transferFailed {
+			failing = append(failing, p.name)
+		}
+	}
+	return h.chunksCopied, failing
 }
 
 // overdue returns how many more bytes of a snapshot should have been sent by now, to outrun the log. For each byte

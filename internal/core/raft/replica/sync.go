@@ -1,8 +1,6 @@
 package replica
 
 import (
-	"time"
-
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -13,12 +11,6 @@ const (
 	// unsyncedBytes and heldMessages bound what piles up behind a disk that hangs.
 	unsyncedBytes = 64 << 20
 	heldMessages  = 1 << 18
-
-	// A disk is stalled if one sync hangs, or if several in a row are slow; and for a while after.
-	hungSync   = second / 2
-	slowSync   = 100 * time.Millisecond
-	slowInARow = 4
-	stallLasts = 3 * second
 )
 
 // syncer makes the log durable for all groups at once. One sync is under way at a time, and what is
@@ -33,10 +25,8 @@ type syncer struct {
 	bytes    int    // written and not yet durable
 	held     []heldMessage
 
-	busySince    ticks           // zero if no sync is under way
-	began        machine.Instant // the one that is under way
-	slow         int
-	stalledUntil ticks
+	busySince ticks           // zero if no sync is under way
+	began     machine.Instant // the one that is under way
 }
 
 // heldMessage is an acknowledgement or a vote that waits for a sync.
@@ -110,9 +100,8 @@ func (s *syncer) start() {
 			s.durable--
 			s.follow()
 		}
-		s.judge(ended.Sub(began))
 		turnaround := h.m.Now().Sub(began)
-		h.turnaround.add(ended.Sub(began), turnaround)
+		h.judge.Synced(ended.Sub(began), turnaround)
 		h.m.Observe(machine.StageSync, turnaround)
 		s.release()
 		h.turnSoon()
@@ -131,34 +120,6 @@ func (s *syncer) release() {
 	clear(s.held[len(waiting):])
 	s.held = waiting
 }
-
-func (s *syncer) judge(took time.Duration) {
-	if took < slowSync {
-		s.slow = 0
-	} else if s.slow++; s.slow >= slowInARow {
-		s.stall()
-	}
-}
-
-// watch runs once a tick.
-func (s *syncer) watch() {
-	if s.busySince != 0 && s.host.now-s.busySince > hungSync {
-		s.stall()
-	}
-}
-
-func (s *syncer) stall() {
-	h := s.host
-	if !s.stalled() {
-		h.m.Log().Warn("the disk is stalling; handing over what this node leads")
-		for _, g := range h.sorted {
-			g.wake()
-		}
-	}
-	s.stalledUntil = h.now + stallLasts
-}
-
-func (s *syncer) stalled() bool { return s.host.now < s.stalledUntil }
 
 // follow sees that another write follows the one that has just been synced.
 func (s *syncer) follow() {

@@ -7,6 +7,7 @@ import (
 	"tidewell.dev/homeport/internal/core/raft/replica"
 	"tidewell.dev/homeport/internal/core/region/directory/directorypb"
 	"tidewell.dev/homeport/internal/machine"
+	"tidewell.dev/homeport/internal/release"
 )
 
 // agent keeps this node's session with the controller.
@@ -142,6 +143,7 @@ func (a *agent) update(from machine.Sender, u *directorypb.Update) {
 	}
 	a.sequence, a.heard, a.confirmed = u.Sequence, a.m.Now(), u.Revision
 	a.updated = a.heard
+	a.host.Judge().NotDialled(u.MissedKnocks)
 	if u.InForce && !a.inForce {
 		a.obeyed = 0 // some placements may have waited for that
 	}
@@ -228,6 +230,10 @@ func (a *agent) report(editions *directorypb.Editions) {
 		Ticket: a.session, Editions: editions, Version: a.near.clusterMap.Version, Instant: int64(now),
 		DiskFreeBytes: p.DiskFree, DiskTotalBytes: p.DiskTotal, DiskFull: p.DiskFull, Strained: p.Strained || p.Stalled,
 		Work: a.measureWork(now),
+	}
+	if a.Level() >= release.Rolling {
+		r.Sickness = sickness(a.host.Health())
+		r.ChunksCopied, r.CopiesFailingTo = a.host.Copying()
 	}
 	if a.confirmed != a.holdings.Revision {
 		r.Holdings = a.holdings

@@ -80,7 +80,7 @@ func (s *Service) IgnoredLeader() (machine.Peer, bool) {
 
 // Alarms tells of nodes and directories that run twice. Call it on the loop.
 func (s *Service) Alarms() []string {
-	a, alarms := &s.agent, s.duplicateAlarms()
+	a, alarms := &s.agent, append(s.duplicateAlarms(), s.healthAlarms()...)
 	if !a.ignoresOne() {
 		return alarms
 	}

@@ -36,6 +36,8 @@ type contact struct {
 	workAt   machine.Instant
 
 	duplicate duplicate // another node that calls under its name
+	door      door
+	stuck     stuck
 }
 
 func (st *controller) contact(name, address string) *contact {
@@ -186,7 +188,7 @@ func (st *controller) update(c *contact) {
 	c.sequence++
 	u := &directorypb.Update{
 		Ticket: c.ticket, Sequence: c.sequence, Revision: c.holdings.GetRevision(), Editions: &directorypb.Editions{},
-		InForce: st.foundings().InForce,
+		InForce: st.foundings().InForce, MissedKnocks: st.missedKnocks(c),
 	}
 	if own := st.clusterMap(); !c.follows {
 		u.Introduction = &directorypb.Introduction{History: st.Restart().Nonce, Version: own.Version, Ancestry: own.Ancestry}

@@ -22,6 +22,9 @@ type controller struct {
 	reseatHeld bool
 	// cramped has the nodes on which that round found no room.
 	cramped map[string]bool
+	// dialsOut says that some node has answered a knock.
+	dialsOut bool
+	moves    map[uint32]moveUnderWay // by group
 
 	proposals  []proposal
 	amendments []amendment
@@ -73,6 +76,7 @@ func (st *controller) tick() {
 	now := st.m.Now()
 	st.callRoll(now)
 	st.admit()
+	st.knock(now)
 	st.pullRemote(now)
 	st.renewCredentialLease(now)
 	st.finishSpreading()
@@ -104,7 +108,8 @@ func (st *controller) plan() (*clusterMap, error) {
 		return change, nil
 	}
 	planners := []func() *clusterMap{
-		st.noteRefounding, st.mergeCredentials, st.reviewMembers, st.confirmGroups, st.raiseLevels, st.move,
+		st.noteRefounding, st.mergeCredentials, st.reviewMembers, st.confirmGroups, st.raiseLevels,
+		st.giveUpMoves, st.move,
 	}
 	for _, planner := range planners {
 		if change := planner(); !isEmpty(change) {

@@ -19,7 +19,7 @@
 //  2. A node acts only on cluster maps from a controller that passed a barrier after the node asked for them.
 //  3. A directory that restarted may have forgotten its last placements. It marks every group unsure,
 //     which nobody acts on, until it has learnt from the nodes where that group is (census.go).
-//  4. A placement changes one node at a time, and only once the others are voters (moves.go).
+//  4. A placement changes one node at a time, and only once the others are voters (moves.go, stuck_moves.go).
 //  5. The directory's own group is formed only after asking the region whether there is one (bootstrap.go).
 //  6. A node obeys no second directory, and gives up no replica, unless the lease has put that in force (allegiance.go).
 package directory

@@ -70,12 +70,19 @@ func (st *controller) tally(g *group, items map[string]*pb.Node) {
 
 // hasReady reports whether a node says that its replica of a group has caught up.
 func (st *controller) hasReady(name string, group uint32) bool {
-	c := st.reporting(name)
+	return st.reporting(name).replicaOf(group).GetReady()
+}
+
+// replicaOf returns what a node last reported of its replica of a group, or nil. The contact may be nil.
+func (c *contact) replicaOf(group uint32) *directorypb.Replica {
 	if c == nil {
-		return false
+		return nil
 	}
-	at, ok := slices.BinarySearchFunc(c.holdings.Replicas, group, func(c *directorypb.Replica, id uint32) int {
+	at, ok := slices.BinarySearchFunc(c.holdings.GetReplicas(), group, func(c *directorypb.Replica, id uint32) int {
 		return cmp.Compare(c.Group, id)
 	})
-	return ok && c.holdings.Replicas[at].Ready
+	if !ok {
+		return nil
+	}
+	return c.holdings.Replicas[at]
 }

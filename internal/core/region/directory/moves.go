@@ -43,6 +43,11 @@ func (st *controller) aim() {
 			nodes = append(nodes, placement.Node{Name: m.Name, Zone: m.Zone})
 		}
 	}
+	// A replica on a sick node is still worth more than none.
+	well := slices.DeleteFunc(slices.Clone(nodes), func(n placement.Node) bool { return st.longSick(n.Name) })
+	if len(well) >= placement.Replicas {
+		nodes = well
+	}
 	if slices.Equal(nodes, g.nodes) {
 		return
 	}
@@ -91,9 +96,15 @@ func (st *controller) lost(name string) bool {
 	return !st.up(name) && !eligible(findMember(st.clusterMap(), name))
 }
 
-// damaged reports whether a group has fewer replicas than it should, and will not get them by waiting.
+// needsReplacing reports whether a node's replicas are of no use, and are not waited for.
+func (st *controller) needsReplacing(name string) bool {
+	inGoal := func(n placement.Node) bool { return n.Name == name }
+	return st.lost(name) || st.longSick(name) && !slices.ContainsFunc(st.goal.nodes, inGoal)
+}
+
+// damaged reports whether a group has fewer useful replicas than it should, and will not get them by waiting.
 func (st *controller) damaged(g *group) bool {
-	return len(g.Nodes) < min(placement.Replicas, len(st.goal.nodes)) || slices.ContainsFunc(g.Nodes, st.lost)
+	return len(g.Nodes) < min(placement.Replicas, len(st.goal.nodes)) || slices.ContainsFunc(g.Nodes, st.needsReplacing)
 }
 
 // step returns the group's nodes with one exchanged, added or dropped, or nil if it must wait.
@@ -118,11 +129,16 @@ func (st *controller) step(g *group, target []string, repairing bool, busy copyi
 		return st.handOver(g, target[0])
 	}
 	free := func(name string) bool { return st.hasRoom(name, g, busy) && busy[name].allowAnother(repairing) }
-	coming := st.newcomer(staying, target, repairing, free)
-	mayHaveRoom := func(name string) bool { return !st.cramped[name] }
-	if repairing && coming == "" && !slices.ContainsFunc(st.candidates(staying, target), mayHaveRoom) {
-		// A replica outside its cell is better than none. It moves on to the target once that has room.
-		coming = st.newcomer(staying, st.goal.names(), repairing, free)
+	fitAndFree := func(name string) bool { return st.fit(name) && free(name) }
+	coming := st.newcomer(staying, target, repairing, fitAndFree)
+	worthAWait := func(name string) bool { return st.fit(name) && !st.cramped[name] }
+	if repairing && coming == "" && !slices.ContainsFunc(st.candidates(staying, target), worthAWait) {
+		// A replica outside its cell is better than none. It moves on to the target once that can take it.
+		coming = st.newcomer(staying, st.fitNodes(), repairing, free)
+		if coming == "" && !slices.ContainsFunc(without(st.fitNodes(), staying), worthAWait) {
+			// So is one on a sick node.
+			coming = st.newcomer(staying, slices.DeleteFunc(st.goal.names(), st.unreachable), repairing, free)
+		}
 	}
 	if coming == "" || !busy[s.node].allowAnother(repairing) {
 		return nil
@@ -171,15 +187,15 @@ func (st *controller) mayReseat(nodes []string) bool {
 	return st.maySit(addresses)
 }
 
-// leaver returns the node, if any, that should leave the group next: one that is lost, then one that
-// is being drained, and the leader last.
+// leaver returns the node, if any, that should leave the group next: one that is lost or long sick,
+// then one that is being drained, and the leader last.
 func (st *controller) leaver(g *group, target []string) []string {
 	if len(g.Nodes) < len(target) {
 		return nil
 	}
 	surplus := without(g.Nodes, target)
 	draining := func(name string) bool { return !eligible(findMember(st.clusterMap(), name)) }
-	for _, first := range []func(string) bool{st.lost, draining} {
+	for _, first := range []func(string) bool{st.lost, st.needsReplacing, draining} {
 		if at := slices.IndexFunc(surplus, first); at >= 0 {
 			return surplus[at : at+1]
 		}

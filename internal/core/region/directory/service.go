@@ -124,6 +124,8 @@ func (s *Service) Start(host *replica.Host) {
 	s.host = host
 	machine.Receive(s.m, machine.TopicDirectory, s.receive)
 	machine.Receive(s.m, machine.TopicTopology, s.receiveRemote)
+	s.m.Handle(machine.TopicKnock, s.answerKnock)
+	s.m.Handle(machine.TopicKnockAnswer, s.knockAnswered)
 	s.started = s.m.Now()
 	s.m.Soon(s.tick)
 	machine.Every(s.m, tick, s.tick)

@@ -125,7 +125,7 @@ func (x Reply_Verdict) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Reply_Verdict.Descriptor instead.
 func (Reply_Verdict) EnumDescriptor() ([]byte, []int) {
-	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{20, 0}
+	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{21, 0}
 }
 
 // Membership is a group's members, by node name.
@@ -1129,7 +1129,9 @@ type NodeHeartbeat struct {
 	Duplicate bool  `protobuf:"varint,34,opt,name=duplicate,proto3" json:"duplicate,omitempty"`
 	Room      *Room `protobuf:"bytes,41,opt,name=room,proto3" json:"room,omitempty"`
 	// The sender's calendar. See calendar.go.
-	UnixMs        int64 `protobuf:"varint,58,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
+	UnixMs int64 `protobuf:"varint,58,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
+	// Set from feature level 4 on.
+	Waits         *Waits `protobuf:"bytes,60,opt,name=waits,proto3" json:"waits,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1283,6 +1285,75 @@ func (x *NodeHeartbeat) GetUnixMs() int64 {
 	return 0
 }
 
+func (x *NodeHeartbeat) GetWaits() *Waits {
+	if x != nil {
+		return x.Waits
+	}
+	return nil
+}
+
+// Waits is how long a node's work has lately waited. The lists are indexed by health.Cause.
+type Waits struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	ShortestUs []uint64               `protobuf:"varint,1,rep,packed,name=shortest_us,json=shortestUs,proto3" json:"shortest_us,omitempty"`
+	LongestUs  []uint64               `protobuf:"varint,2,rep,packed,name=longest_us,json=longestUs,proto3" json:"longest_us,omitempty"`
+	// How long ago the heartbeat arrived whose clock this one echoes.
+	EchoHeldNs    int64 `protobuf:"varint,3,opt,name=echo_held_ns,json=echoHeldNs,proto3" json:"echo_held_ns,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Waits) Reset() {
+	*x = Waits{}
+	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Waits) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Waits) ProtoMessage() {}
+
+func (x *Waits) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Waits.ProtoReflect.Descriptor instead.
+func (*Waits) Descriptor() ([]byte, []int) {
+	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *Waits) GetShortestUs() []uint64 {
+	if x != nil {
+		return x.ShortestUs
+	}
+	return nil
+}
+
+func (x *Waits) GetLongestUs() []uint64 {
+	if x != nil {
+		return x.LongestUs
+	}
+	return nil
+}
+
+func (x *Waits) GetEchoHeldNs() int64 {
+	if x != nil {
+		return x.EchoHeldNs
+	}
+	return 0
+}
+
 // Room is the bytes of each kind that a disk can still take, once all that its node has accepted is on it.
 type Room struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -1297,7 +1368,7 @@ type Room struct {
 
 func (x *Room) Reset() {
 	*x = Room{}
-	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[9]
+	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1309,7 +1380,7 @@ func (x *Room) String() string {
 func (*Room) ProtoMessage() {}
 
 func (x *Room) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[9]
+	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1322,7 +1393,7 @@ func (x *Room) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Room.ProtoReflect.Descriptor instead.
 func (*Room) Descriptor() ([]byte, []int) {
-	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{9}
+	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Room) GetWrites() int64 {
@@ -1369,7 +1440,7 @@ type Disk struct {
 
 func (x *Disk) Reset() {
 	*x = Disk{}
-	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[10]
+	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1381,7 +1452,7 @@ func (x *Disk) String() string {
 func (*Disk) ProtoMessage() {}
 
 func (x *Disk) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[10]
+	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1394,7 +1465,7 @@ func (x *Disk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Disk.ProtoReflect.Descriptor instead.
 func (*Disk) Descriptor() ([]byte, []int) {
-	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{10}
+	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Disk) GetNode() string {
@@ -1443,7 +1514,7 @@ type Disks struct {
 
 func (x *Disks) Reset() {
 	*x = Disks{}
-	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[11]
+	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1455,7 +1526,7 @@ func (x *Disks) String() string {
 func (*Disks) ProtoMessage() {}
 
 func (x *Disks) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[11]
+	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1468,7 +1539,7 @@ func (x *Disks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Disks.ProtoReflect.Descriptor instead.
 func (*Disks) Descriptor() ([]byte, []int) {
-	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{11}
+	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Disks) GetRevision() uint64 {
@@ -1514,7 +1585,7 @@ type Standing struct {
 
 func (x *Standing) Reset() {
 	*x = Standing{}
-	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[12]
+	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1526,7 +1597,7 @@ func (x *Standing) String() string {
 func (*Standing) ProtoMessage() {}
 
 func (x *Standing) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[12]
+	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1539,7 +1610,7 @@ func (x *Standing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Standing.ProtoReflect.Descriptor instead.
 func (*Standing) Descriptor() ([]byte, []int) {
-	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{12}
+	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Standing) GetGroup() uint32 {
@@ -1666,7 +1737,7 @@ type Comparison struct {
 
 func (x *Comparison) Reset() {
 	*x = Comparison{}
-	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[13]
+	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1678,7 +1749,7 @@ func (x *Comparison) String() string {
 func (*Comparison) ProtoMessage() {}
 
 func (x *Comparison) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[13]
+	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1691,7 +1762,7 @@ func (x *Comparison) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Comparison.ProtoReflect.Descriptor instead.
 func (*Comparison) Descriptor() ([]byte, []int) {
-	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{13}
+	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Comparison) GetNonce() uint64 {
@@ -1779,7 +1850,7 @@ type Handicap struct {
 
 func (x *Handicap) Reset() {
 	*x = Handicap{}
-	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[14]
+	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1791,7 +1862,7 @@ func (x *Handicap) String() string {
 func (*Handicap) ProtoMessage() {}
 
 func (x *Handicap) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[14]
+	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1804,7 +1875,7 @@ func (x *Handicap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Handicap.ProtoReflect.Descriptor instead.
 func (*Handicap) Descriptor() ([]byte, []int) {
-	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{14}
+	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Handicap) GetGroup() uint32 {
@@ -1858,7 +1929,7 @@ type RollCall struct {
 
 func (x *RollCall) Reset() {
 	*x = RollCall{}
-	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[15]
+	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1870,7 +1941,7 @@ func (x *RollCall) String() string {
 func (*RollCall) ProtoMessage() {}
 
 func (x *RollCall) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[15]
+	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1883,7 +1954,7 @@ func (x *RollCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RollCall.ProtoReflect.Descriptor instead.
 func (*RollCall) Descriptor() ([]byte, []int) {
-	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{15}
+	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{16}
 }
 
 // RollAnswer lists those groups, and the term of each.
@@ -1897,7 +1968,7 @@ type RollAnswer struct {
 
 func (x *RollAnswer) Reset() {
 	*x = RollAnswer{}
-	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[16]
+	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1909,7 +1980,7 @@ func (x *RollAnswer) String() string {
 func (*RollAnswer) ProtoMessage() {}
 
 func (x *RollAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[16]
+	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1922,7 +1993,7 @@ func (x *RollAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RollAnswer.ProtoReflect.Descriptor instead.
 func (*RollAnswer) Descriptor() ([]byte, []int) {
-	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{16}
+	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *RollAnswer) GetGroups() []uint32 {
@@ -1957,7 +2028,7 @@ type Transfer struct {
 
 func (x *Transfer) Reset() {
 	*x = Transfer{}
-	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[17]
+	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1969,7 +2040,7 @@ func (x *Transfer) String() string {
 func (*Transfer) ProtoMessage() {}
 
 func (x *Transfer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[17]
+	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1982,7 +2053,7 @@ func (x *Transfer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Transfer.ProtoReflect.Descriptor instead.
 func (*Transfer) Descriptor() ([]byte, []int) {
-	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{17}
+	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Transfer) GetGroup() uint32 {
@@ -2081,7 +2152,7 @@ type Offer struct {
 
 func (x *Offer) Reset() {
 	*x = Offer{}
-	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[18]
+	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2093,7 +2164,7 @@ func (x *Offer) String() string {
 func (*Offer) ProtoMessage() {}
 
 func (x *Offer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[18]
+	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2106,7 +2177,7 @@ func (x *Offer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Offer.ProtoReflect.Descriptor instead.
 func (*Offer) Descriptor() ([]byte, []int) {
-	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{18}
+	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Offer) GetRecoveryGeneration() *RecoveryGeneration {
@@ -2170,7 +2241,7 @@ type Chunk struct {
 
 func (x *Chunk) Reset() {
 	*x = Chunk{}
-	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[19]
+	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2182,7 +2253,7 @@ func (x *Chunk) String() string {
 func (*Chunk) ProtoMessage() {}
 
 func (x *Chunk) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[19]
+	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2195,7 +2266,7 @@ func (x *Chunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Chunk.ProtoReflect.Descriptor instead.
 func (*Chunk) Descriptor() ([]byte, []int) {
-	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{19}
+	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Chunk) GetSequence() uint64 {
@@ -2252,7 +2323,7 @@ type Reply struct {
 
 func (x *Reply) Reset() {
 	*x = Reply{}
-	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[20]
+	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2264,7 +2335,7 @@ func (x *Reply) String() string {
 func (*Reply) ProtoMessage() {}
 
 func (x *Reply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[20]
+	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2277,7 +2348,7 @@ func (x *Reply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reply.ProtoReflect.Descriptor instead.
 func (*Reply) Descriptor() ([]byte, []int) {
-	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{20}
+	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Reply) GetVerdict() Reply_Verdict {
@@ -2313,7 +2384,7 @@ type RepairRequest struct {
 
 func (x *RepairRequest) Reset() {
 	*x = RepairRequest{}
-	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[21]
+	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2325,7 +2396,7 @@ func (x *RepairRequest) String() string {
 func (*RepairRequest) ProtoMessage() {}
 
 func (x *RepairRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[21]
+	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2338,7 +2409,7 @@ func (x *RepairRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RepairRequest.ProtoReflect.Descriptor instead.
 func (*RepairRequest) Descriptor() ([]byte, []int) {
-	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{21}
+	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *RepairRequest) GetGroup() uint32 {
@@ -2402,7 +2473,7 @@ type PieceRequest struct {
 
 func (x *PieceRequest) Reset() {
 	*x = PieceRequest{}
-	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[22]
+	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2414,7 +2485,7 @@ func (x *PieceRequest) String() string {
 func (*PieceRequest) ProtoMessage() {}
 
 func (x *PieceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[22]
+	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2427,7 +2498,7 @@ func (x *PieceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PieceRequest.ProtoReflect.Descriptor instead.
 func (*PieceRequest) Descriptor() ([]byte, []int) {
-	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{22}
+	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *PieceRequest) GetStart() []byte {
@@ -2468,7 +2539,7 @@ type Piece struct {
 
 func (x *Piece) Reset() {
 	*x = Piece{}
-	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[23]
+	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2480,7 +2551,7 @@ func (x *Piece) String() string {
 func (*Piece) ProtoMessage() {}
 
 func (x *Piece) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[23]
+	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2493,7 +2564,7 @@ func (x *Piece) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Piece.ProtoReflect.Descriptor instead.
 func (*Piece) Descriptor() ([]byte, []int) {
-	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{23}
+	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Piece) GetPairs() []byte {
@@ -2535,7 +2606,7 @@ type ProposalID struct {
 
 func (x *ProposalID) Reset() {
 	*x = ProposalID{}
-	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[24]
+	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2547,7 +2618,7 @@ func (x *ProposalID) String() string {
 func (*ProposalID) ProtoMessage() {}
 
 func (x *ProposalID) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[24]
+	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2560,7 +2631,7 @@ func (x *ProposalID) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProposalID.ProtoReflect.Descriptor instead.
 func (*ProposalID) Descriptor() ([]byte, []int) {
-	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{24}
+	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ProposalID) GetIndex() uint64 {
@@ -2593,7 +2664,7 @@ type Wanted struct {
 
 func (x *Wanted) Reset() {
 	*x = Wanted{}
-	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[25]
+	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2605,7 +2676,7 @@ func (x *Wanted) String() string {
 func (*Wanted) ProtoMessage() {}
 
 func (x *Wanted) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[25]
+	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2618,7 +2689,7 @@ func (x *Wanted) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Wanted.ProtoReflect.Descriptor instead.
 func (*Wanted) Descriptor() ([]byte, []int) {
-	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{25}
+	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Wanted) GetKey() []byte {
@@ -2685,7 +2756,7 @@ type RepairReply struct {
 
 func (x *RepairReply) Reset() {
 	*x = RepairReply{}
-	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[26]
+	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2697,7 +2768,7 @@ func (x *RepairReply) String() string {
 func (*RepairReply) ProtoMessage() {}
 
 func (x *RepairReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[26]
+	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2710,7 +2781,7 @@ func (x *RepairReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RepairReply.ProtoReflect.Descriptor instead.
 func (*RepairReply) Descriptor() ([]byte, []int) {
-	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{26}
+	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *RepairReply) GetValues() [][]byte {
@@ -2835,7 +2906,7 @@ type GapRequest struct {
 
 func (x *GapRequest) Reset() {
 	*x = GapRequest{}
-	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[27]
+	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2847,7 +2918,7 @@ func (x *GapRequest) String() string {
 func (*GapRequest) ProtoMessage() {}
 
 func (x *GapRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[27]
+	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2860,7 +2931,7 @@ func (x *GapRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GapRequest.ProtoReflect.Descriptor instead.
 func (*GapRequest) Descriptor() ([]byte, []int) {
-	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{27}
+	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *GapRequest) GetGroup() uint32 {
@@ -2949,7 +3020,7 @@ type GivenUp struct {
 
 func (x *GivenUp) Reset() {
 	*x = GivenUp{}
-	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[28]
+	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2961,7 +3032,7 @@ func (x *GivenUp) String() string {
 func (*GivenUp) ProtoMessage() {}
 
 func (x *GivenUp) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[28]
+	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2974,7 +3045,7 @@ func (x *GivenUp) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GivenUp.ProtoReflect.Descriptor instead.
 func (*GivenUp) Descriptor() ([]byte, []int) {
-	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{28}
+	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *GivenUp) GetEntry() *Position {
@@ -3026,7 +3097,7 @@ type GapReply struct {
 
 func (x *GapReply) Reset() {
 	*x = GapReply{}
-	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[29]
+	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3038,7 +3109,7 @@ func (x *GapReply) String() string {
 func (*GapReply) ProtoMessage() {}
 
 func (x *GapReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[29]
+	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3051,7 +3122,7 @@ func (x *GapReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GapReply.ProtoReflect.Descriptor instead.
 func (*GapReply) Descriptor() ([]byte, []int) {
-	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{29}
+	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *GapReply) GetEntries() [][]byte {
@@ -3116,7 +3187,7 @@ type Extent struct {
 
 func (x *Extent) Reset() {
 	*x = Extent{}
-	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[30]
+	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3128,7 +3199,7 @@ func (x *Extent) String() string {
 func (*Extent) ProtoMessage() {}
 
 func (x *Extent) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[30]
+	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3141,7 +3212,7 @@ func (x *Extent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Extent.ProtoReflect.Descriptor instead.
 func (*Extent) Descriptor() ([]byte, []int) {
-	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{30}
+	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Extent) GetStart() []byte {
@@ -3280,7 +3351,7 @@ const file_internal_core_raft_replica_replicapb_replica_proto_rawDesc = "" +
 	"\x14membership_announced\x18\x11 \x01(\bR\x13membershipAnnounced\x12\x14\n" +
 	"\x05stuck\x18\x12 \x01(\bR\x05stuck\x12)\n" +
 	"\x10voter_uninformed\x18\x13 \x01(\bR\x0fvoterUninformedB\x0f\n" +
-	"\r_forked_sinceJ\x06\b\xad\x01\x10\xae\x01J\x06\b\xae\x01\x10\xaf\x01J\x04\b)\x10*\"\xe1\x04\n" +
+	"\r_forked_sinceJ\x06\b\xad\x01\x10\xae\x01J\x06\b\xae\x01\x10\xaf\x01J\x04\b)\x10*\"\x90\x05\n" +
 	"\rNodeHeartbeat\x12\x14\n" +
 	"\x05hears\x18\x01 \x01(\x06R\x05hears\x12\x16\n" +
 	"\x06wanted\x18\x02 \x01(\bR\x06wanted\x12\x18\n" +
@@ -3300,7 +3371,15 @@ const file_internal_core_raft_replica_replicapb_replica_proto_rawDesc = "" +
 	"name_taken\x18! \x01(\bR\tnameTaken\x12\x1c\n" +
 	"\tduplicate\x18\" \x01(\bR\tduplicate\x12*\n" +
 	"\x04room\x18) \x01(\v2\x16.homeport.replica.RoomR\x04room\x12\x17\n" +
-	"\aunix_ms\x18: \x01(\x03R\x06unixMs\"l\n" +
+	"\aunix_ms\x18: \x01(\x03R\x06unixMs\x12-\n" +
+	"\x05waits\x18< \x01(\v2\x17.homeport.replica.WaitsR\x05waits\"i\n" +
+	"\x05Waits\x12\x1f\n" +
+	"\vshortest_us\x18\x01 \x03(\x04R\n" +
+	"shortestUs\x12\x1d\n" +
+	"\n" +
+	"longest_us\x18\x02 \x03(\x04R\tlongestUs\x12 \n" +
+	"\fecho_held_ns\x18\x03 \x01(\x03R\n" +
+	"echoHeldNs\"l\n" +
 	"\x04Room\x12\x16\n" +
 	"\x06writes\x18\x01 \x01(\x12R\x06writes\x12\x18\n" +
 	"\adeletes\x18\x02 \x01(\x12R\adeletes\x12\x14\n" +
@@ -3494,7 +3573,7 @@ func file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP() []byt
 }
 
 var file_internal_core_raft_replica_replicapb_replica_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_core_raft_replica_replicapb_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
+var file_internal_core_raft_replica_replicapb_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
 var file_internal_core_raft_replica_replicapb_replica_proto_goTypes = []any{
 	(Kept_Reason)(0),           // 0: homeport.replica.Kept.Reason
 	(Reply_Verdict)(0),         // 1: homeport.replica.Reply.Verdict
@@ -3507,34 +3586,35 @@ var file_internal_core_raft_replica_replicapb_replica_proto_goTypes = []any{
 	(*RecoveryGeneration)(nil), // 8: homeport.replica.RecoveryGeneration
 	(*Report)(nil),             // 9: homeport.replica.Report
 	(*NodeHeartbeat)(nil),      // 10: homeport.replica.NodeHeartbeat
-	(*Room)(nil),               // 11: homeport.replica.Room
-	(*Disk)(nil),               // 12: homeport.replica.Disk
-	(*Disks)(nil),              // 13: homeport.replica.Disks
-	(*Standing)(nil),           // 14: homeport.replica.Standing
-	(*Comparison)(nil),         // 15: homeport.replica.Comparison
-	(*Handicap)(nil),           // 16: homeport.replica.Handicap
-	(*RollCall)(nil),           // 17: homeport.replica.RollCall
-	(*RollAnswer)(nil),         // 18: homeport.replica.RollAnswer
-	(*Transfer)(nil),           // 19: homeport.replica.Transfer
-	(*Offer)(nil),              // 20: homeport.replica.Offer
-	(*Chunk)(nil),              // 21: homeport.replica.Chunk
-	(*Reply)(nil),              // 22: homeport.replica.Reply
-	(*RepairRequest)(nil),      // 23: homeport.replica.RepairRequest
-	(*PieceRequest)(nil),       // 24: homeport.replica.PieceRequest
-	(*Piece)(nil),              // 25: homeport.replica.Piece
-	(*ProposalID)(nil),         // 26: homeport.replica.ProposalID
-	(*Wanted)(nil),             // 27: homeport.replica.Wanted
-	(*RepairReply)(nil),        // 28: homeport.replica.RepairReply
-	(*GapRequest)(nil),         // 29: homeport.replica.GapRequest
-	(*GivenUp)(nil),            // 30: homeport.replica.GivenUp
-	(*GapReply)(nil),           // 31: homeport.replica.GapReply
-	(*Extent)(nil),             // 32: homeport.replica.Extent
+	(*Waits)(nil),              // 11: homeport.replica.Waits
+	(*Room)(nil),               // 12: homeport.replica.Room
+	(*Disk)(nil),               // 13: homeport.replica.Disk
+	(*Disks)(nil),              // 14: homeport.replica.Disks
+	(*Standing)(nil),           // 15: homeport.replica.Standing
+	(*Comparison)(nil),         // 16: homeport.replica.Comparison
+	(*Handicap)(nil),           // 17: homeport.replica.Handicap
+	(*RollCall)(nil),           // 18: homeport.replica.RollCall
+	(*RollAnswer)(nil),         // 19: homeport.replica.RollAnswer
+	(*Transfer)(nil),           // 20: homeport.replica.Transfer
+	(*Offer)(nil),              // 21: homeport.replica.Offer
+	(*Chunk)(nil),              // 22: homeport.replica.Chunk
+	(*Reply)(nil),              // 23: homeport.replica.Reply
+	(*RepairRequest)(nil),      // 24: homeport.replica.RepairRequest
+	(*PieceRequest)(nil),       // 25: homeport.replica.PieceRequest
+	(*Piece)(nil),              // 26: homeport.replica.Piece
+	(*ProposalID)(nil),         // 27: homeport.replica.ProposalID
+	(*Wanted)(nil),             // 28: homeport.replica.Wanted
+	(*RepairReply)(nil),        // 29: homeport.replica.RepairReply
+	(*GapRequest)(nil),         // 30: homeport.replica.GapRequest
+	(*GivenUp)(nil),            // 31: homeport.replica.GivenUp
+	(*GapReply)(nil),           // 32: homeport.replica.GapReply
+	(*Extent)(nil),             // 33: homeport.replica.Extent
 }
 var file_internal_core_raft_replica_replicapb_replica_proto_depIdxs = []int32{
 	2,  // 0: homeport.replica.Applied.membership:type_name -> homeport.replica.Membership
 	5,  // 1: homeport.replica.Applied.marker:type_name -> homeport.replica.Position
 	4,  // 2: homeport.replica.Applied.term_ends:type_name -> homeport.replica.Source
-	32, // 3: homeport.replica.Applied.extents:type_name -> homeport.replica.Extent
+	33, // 3: homeport.replica.Applied.extents:type_name -> homeport.replica.Extent
 	4,  // 4: homeport.replica.Applied.settled_ends:type_name -> homeport.replica.Source
 	4,  // 5: homeport.replica.Applied.unsettled_ends:type_name -> homeport.replica.Source
 	8,  // 6: homeport.replica.Head.recovery_generation:type_name -> homeport.replica.RecoveryGeneration
@@ -3545,35 +3625,36 @@ var file_internal_core_raft_replica_replicapb_replica_proto_depIdxs = []int32{
 	8,  // 11: homeport.replica.Report.recovery_generation:type_name -> homeport.replica.RecoveryGeneration
 	2,  // 12: homeport.replica.Report.membership:type_name -> homeport.replica.Membership
 	2,  // 13: homeport.replica.Report.pending:type_name -> homeport.replica.Membership
-	16, // 14: homeport.replica.NodeHeartbeat.handicaps:type_name -> homeport.replica.Handicap
-	14, // 15: homeport.replica.NodeHeartbeat.standings:type_name -> homeport.replica.Standing
-	12, // 16: homeport.replica.NodeHeartbeat.disk:type_name -> homeport.replica.Disk
-	12, // 17: homeport.replica.NodeHeartbeat.peer_disks:type_name -> homeport.replica.Disk
-	11, // 18: homeport.replica.NodeHeartbeat.room:type_name -> homeport.replica.Room
-	12, // 19: homeport.replica.Disks.latest:type_name -> homeport.replica.Disk
-	15, // 20: homeport.replica.Standing.comparison:type_name -> homeport.replica.Comparison
-	15, // 21: homeport.replica.Standing.third_release_comparison:type_name -> homeport.replica.Comparison
-	20, // 22: homeport.replica.Transfer.offer:type_name -> homeport.replica.Offer
-	21, // 23: homeport.replica.Transfer.chunk:type_name -> homeport.replica.Chunk
-	22, // 24: homeport.replica.Transfer.reply:type_name -> homeport.replica.Reply
-	8,  // 25: homeport.replica.Offer.recovery_generation:type_name -> homeport.replica.RecoveryGeneration
-	3,  // 26: homeport.replica.Offer.applied:type_name -> homeport.replica.Applied
-	27, // 27: homeport.replica.Chunk.damaged:type_name -> homeport.replica.Wanted
-	1,  // 28: homeport.replica.Reply.verdict:type_name -> homeport.replica.Reply.Verdict
-	27, // 29: homeport.replica.RepairRequest.values:type_name -> homeport.replica.Wanted
-	26, // 30: homeport.replica.RepairRequest.voidable:type_name -> homeport.replica.ProposalID
-	24, // 31: homeport.replica.RepairRequest.piece:type_name -> homeport.replica.PieceRequest
-	26, // 32: homeport.replica.RepairReply.voidable:type_name -> homeport.replica.ProposalID
-	3,  // 33: homeport.replica.RepairReply.saved:type_name -> homeport.replica.Applied
-	25, // 34: homeport.replica.RepairReply.piece:type_name -> homeport.replica.Piece
-	30, // 35: homeport.replica.GapRequest.given_up:type_name -> homeport.replica.GivenUp
-	5,  // 36: homeport.replica.GivenUp.entry:type_name -> homeport.replica.Position
-	4,  // 37: homeport.replica.GivenUp.source:type_name -> homeport.replica.Source
-	38, // [38:38] is the sub-list for method output_type
-	38, // [38:38] is the sub-list for method input_type
-	38, // [38:38] is the sub-list for extension type_name
-	38, // [38:38] is the sub-list for extension extendee
-	0,  // [0:38] is the sub-list for field type_name
+	17, // 14: homeport.replica.NodeHeartbeat.handicaps:type_name -> homeport.replica.Handicap
+	15, // 15: homeport.replica.NodeHeartbeat.standings:type_name -> homeport.replica.Standing
+	13, // 16: homeport.replica.NodeHeartbeat.disk:type_name -> homeport.replica.Disk
+	13, // 17: homeport.replica.NodeHeartbeat.peer_disks:type_name -> homeport.replica.Disk
+	12, // 18: homeport.replica.NodeHeartbeat.room:type_name -> homeport.replica.Room
+	11, // 19: homeport.replica.NodeHeartbeat.waits:type_name -> homeport.replica.Waits
+	13, // 20: homeport.replica.Disks.latest:type_name -> homeport.replica.Disk
+	16, // 21: homeport.replica.Standing.comparison:type_name -> homeport.replica.Comparison
+	16, // 22: homeport.replica.Standing.third_release_comparison:type_name -> homeport.replica.Comparison
+	21, // 23: homeport.replica.Transfer.offer:type_name -> homeport.replica.Offer
+	22, // 24: homeport.replica.Transfer.chunk:type_name -> homeport.replica.Chunk
+	23, // 25: homeport.replica.Transfer.reply:type_name -> homeport.replica.Reply
+	8,  // 26: homeport.replica.Offer.recovery_generation:type_name -> homeport.replica.RecoveryGeneration
+	3,  // 27: homeport.replica.Offer.applied:type_name -> homeport.replica.Applied
+	28, // 28: homeport.replica.Chunk.damaged:type_name -> homeport.replica.Wanted
+	1,  // 29: homeport.replica.Reply.verdict:type_name -> homeport.replica.Reply.Verdict
+	28, // 30: homeport.replica.RepairRequest.values:type_name -> homeport.replica.Wanted
+	27, // 31: homeport.replica.RepairRequest.voidable:type_name -> homeport.replica.ProposalID
+	25, // 32: homeport.replica.RepairRequest.piece:type_name -> homeport.replica.PieceRequest
+	27, // 33: homeport.replica.RepairReply.voidable:type_name -> homeport.replica.ProposalID
+	3,  // 34: homeport.replica.RepairReply.saved:type_name -> homeport.replica.Applied
+	26, // 35: homeport.replica.RepairReply.piece:type_name -> homeport.replica.Piece
+	31, // 36: homeport.replica.GapRequest.given_up:type_name -> homeport.replica.GivenUp
+	5,  // 37: homeport.replica.GivenUp.entry:type_name -> homeport.replica.Position
+	4,  // 38: homeport.replica.GivenUp.source:type_name -> homeport.replica.Source
+	39, // [39:39] is the sub-list for method output_type
+	39, // [39:39] is the sub-list for method input_type
+	39, // [39:39] is the sub-list for extension type_name
+	39, // [39:39] is the sub-list for extension extendee
+	0,  // [0:39] is the sub-list for field type_name
 }
 
 func init() { file_internal_core_raft_replica_replicapb_replica_proto_init() }
@@ -3582,7 +3663,7 @@ func file_internal_core_raft_replica_replicapb_replica_proto_init() {
 		return
 	}
 	file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[7].OneofWrappers = []any{}
-	file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[17].OneofWrappers = []any{
+	file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[18].OneofWrappers = []any{
 		(*Transfer_Offer)(nil),
 		(*Transfer_Chunk)(nil),
 		(*Transfer_Reply)(nil),
@@ -3593,7 +3674,7 @@ func file_internal_core_raft_replica_replicapb_replica_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_core_raft_replica_replicapb_replica_proto_rawDesc), len(file_internal_core_raft_replica_replicapb_replica_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   31,
+			NumMessages:   32,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

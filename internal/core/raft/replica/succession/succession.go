@@ -30,7 +30,7 @@ type Handicap struct {
 	NearlyFull bool
 	// LinkFaults counts its troubles in reaching the other region and the directory.
 	LinkFaults uint32
-	// Slow says that its syncs take much longer than a peer's, or did when it last led.
+	// Slow says that it delivers much later than a peer, or did when it last led. See package health.
 	Slow bool
 }
 

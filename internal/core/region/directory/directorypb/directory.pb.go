@@ -935,7 +935,9 @@ type Update struct {
 	// The directory is confirmed, and holds a lease or is in contact with the other region.
 	InForce bool `protobuf:"varint,8,opt,name=in_force,json=inForce,proto3" json:"in_force,omitempty"`
 	// Set until the node has reported in this session.
-	Introduction  *Introduction `protobuf:"bytes,9,opt,name=introduction,proto3" json:"introduction,omitempty"`
+	Introduction *Introduction `protobuf:"bytes,9,opt,name=introduction,proto3" json:"introduction,omitempty"`
+	// How many knocks in a row the node has not answered. See sick_nodes.go.
+	MissedKnocks  uint32 `protobuf:"varint,60,opt,name=missed_knocks,json=missedKnocks,proto3" json:"missed_knocks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1033,6 +1035,13 @@ func (x *Update) GetIntroduction() *Introduction {
 	return nil
 }
 
+func (x *Update) GetMissedKnocks() uint32 {
+	if x != nil {
+		return x.MissedKnocks
+	}
+	return 0
+}
+
 // Introduction says which directory a controller leads.
 type Introduction struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -1112,9 +1121,13 @@ type Report struct {
 	Version uint64 `protobuf:"varint,9,opt,name=version,proto3" json:"version,omitempty"`
 	Instant int64  `protobuf:"varint,10,opt,name=instant,proto3" json:"instant,omitempty"`
 	// Set once in each period of placement, unless it would be empty again.
-	Work          *Work `protobuf:"bytes,11,opt,name=work,proto3" json:"work,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Work *Work `protobuf:"bytes,11,opt,name=work,proto3" json:"work,omitempty"`
+	// These three are set from feature level 4 on, and the first only while the node is sick.
+	Sickness        *Sickness `protobuf:"bytes,60,opt,name=sickness,proto3" json:"sickness,omitempty"`
+	ChunksCopied    uint64    `protobuf:"varint,61,opt,name=chunks_copied,json=chunksCopied,proto3" json:"chunks_copied,omitempty"`
+	CopiesFailingTo []string  `protobuf:"bytes,62,rep,name=copies_failing_to,json=copiesFailingTo,proto3" json:"copies_failing_to,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Report) Reset() {
@@ -1217,6 +1230,88 @@ func (x *Report) GetWork() *Work {
 	return nil
 }
 
+func (x *Report) GetSickness() *Sickness {
+	if x != nil {
+		return x.Sickness
+	}
+	return nil
+}
+
+func (x *Report) GetChunksCopied() uint64 {
+	if x != nil {
+		return x.ChunksCopied
+	}
+	return 0
+}
+
+func (x *Report) GetCopiesFailingTo() []string {
+	if x != nil {
+		return x.CopiesFailingTo
+	}
+	return nil
+}
+
+// Sickness is part of a health.Verdict.
+type Sickness struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Cause         uint32                 `protobuf:"varint,1,opt,name=cause,proto3" json:"cause,omitempty"`
+	Lasting       bool                   `protobuf:"varint,2,opt,name=lasting,proto3" json:"lasting,omitempty"`
+	ForMs         int64                  `protobuf:"varint,3,opt,name=for_ms,json=forMs,proto3" json:"for_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Sickness) Reset() {
+	*x = Sickness{}
+	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Sickness) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Sickness) ProtoMessage() {}
+
+func (x *Sickness) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Sickness.ProtoReflect.Descriptor instead.
+func (*Sickness) Descriptor() ([]byte, []int) {
+	return file_internal_core_region_directory_directorypb_directory_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *Sickness) GetCause() uint32 {
+	if x != nil {
+		return x.Cause
+	}
+	return 0
+}
+
+func (x *Sickness) GetLasting() bool {
+	if x != nil {
+		return x.Lasting
+	}
+	return false
+}
+
+func (x *Sickness) GetForMs() int64 {
+	if x != nil {
+		return x.ForMs
+	}
+	return 0
+}
+
 // Work is what a node's replicas did in the last period.
 type Work struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -1229,7 +1324,7 @@ type Work struct {
 
 func (x *Work) Reset() {
 	*x = Work{}
-	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[13]
+	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1241,7 +1336,7 @@ func (x *Work) String() string {
 func (*Work) ProtoMessage() {}
 
 func (x *Work) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[13]
+	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1254,7 +1349,7 @@ func (x *Work) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Work.ProtoReflect.Descriptor instead.
 func (*Work) Descriptor() ([]byte, []int) {
-	return file_internal_core_region_directory_directorypb_directory_proto_rawDescGZIP(), []int{13}
+	return file_internal_core_region_directory_directorypb_directory_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Work) GetShards() []*ShardWork {
@@ -1281,7 +1376,7 @@ type ShardWork struct {
 
 func (x *ShardWork) Reset() {
 	*x = ShardWork{}
-	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[14]
+	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1293,7 +1388,7 @@ func (x *ShardWork) String() string {
 func (*ShardWork) ProtoMessage() {}
 
 func (x *ShardWork) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[14]
+	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1306,7 +1401,7 @@ func (x *ShardWork) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardWork.ProtoReflect.Descriptor instead.
 func (*ShardWork) Descriptor() ([]byte, []int) {
-	return file_internal_core_region_directory_directorypb_directory_proto_rawDescGZIP(), []int{14}
+	return file_internal_core_region_directory_directorypb_directory_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ShardWork) GetShard() uint32 {
@@ -1345,7 +1440,7 @@ type Holdings struct {
 
 func (x *Holdings) Reset() {
 	*x = Holdings{}
-	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[15]
+	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1357,7 +1452,7 @@ func (x *Holdings) String() string {
 func (*Holdings) ProtoMessage() {}
 
 func (x *Holdings) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[15]
+	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1370,7 +1465,7 @@ func (x *Holdings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Holdings.ProtoReflect.Descriptor instead.
 func (*Holdings) Descriptor() ([]byte, []int) {
-	return file_internal_core_region_directory_directorypb_directory_proto_rawDescGZIP(), []int{15}
+	return file_internal_core_region_directory_directorypb_directory_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Holdings) GetRevision() uint64 {
@@ -1460,7 +1555,7 @@ type Replica struct {
 
 func (x *Replica) Reset() {
 	*x = Replica{}
-	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[16]
+	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1472,7 +1567,7 @@ func (x *Replica) String() string {
 func (*Replica) ProtoMessage() {}
 
 func (x *Replica) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[16]
+	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1485,7 +1580,7 @@ func (x *Replica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Replica.ProtoReflect.Descriptor instead.
 func (*Replica) Descriptor() ([]byte, []int) {
-	return file_internal_core_region_directory_directorypb_directory_proto_rawDescGZIP(), []int{16}
+	return file_internal_core_region_directory_directorypb_directory_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Replica) GetGroup() uint32 {
@@ -1548,7 +1643,7 @@ type Ask struct {
 
 func (x *Ask) Reset() {
 	*x = Ask{}
-	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[17]
+	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1560,7 +1655,7 @@ func (x *Ask) String() string {
 func (*Ask) ProtoMessage() {}
 
 func (x *Ask) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[17]
+	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1573,7 +1668,7 @@ func (x *Ask) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ask.ProtoReflect.Descriptor instead.
 func (*Ask) Descriptor() ([]byte, []int) {
-	return file_internal_core_region_directory_directorypb_directory_proto_rawDescGZIP(), []int{17}
+	return file_internal_core_region_directory_directorypb_directory_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Ask) GetClusterMap() bool {
@@ -1599,7 +1694,7 @@ type Tell struct {
 
 func (x *Tell) Reset() {
 	*x = Tell{}
-	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[18]
+	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1611,7 +1706,7 @@ func (x *Tell) String() string {
 func (*Tell) ProtoMessage() {}
 
 func (x *Tell) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[18]
+	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1624,7 +1719,7 @@ func (x *Tell) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tell.ProtoReflect.Descriptor instead.
 func (*Tell) Descriptor() ([]byte, []int) {
-	return file_internal_core_region_directory_directorypb_directory_proto_rawDescGZIP(), []int{18}
+	return file_internal_core_region_directory_directorypb_directory_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Tell) GetClusterMap() *ClusterMap {
@@ -1687,7 +1782,7 @@ type Exchange struct {
 
 func (x *Exchange) Reset() {
 	*x = Exchange{}
-	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[19]
+	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1699,7 +1794,7 @@ func (x *Exchange) String() string {
 func (*Exchange) ProtoMessage() {}
 
 func (x *Exchange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[19]
+	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1712,7 +1807,7 @@ func (x *Exchange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Exchange.ProtoReflect.Descriptor instead.
 func (*Exchange) Descriptor() ([]byte, []int) {
-	return file_internal_core_region_directory_directorypb_directory_proto_rawDescGZIP(), []int{19}
+	return file_internal_core_region_directory_directorypb_directory_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Exchange) GetPull() uint64 {
@@ -1782,7 +1877,7 @@ type Saved struct {
 
 func (x *Saved) Reset() {
 	*x = Saved{}
-	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[20]
+	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1794,7 +1889,7 @@ func (x *Saved) String() string {
 func (*Saved) ProtoMessage() {}
 
 func (x *Saved) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[20]
+	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1807,7 +1902,7 @@ func (x *Saved) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Saved.ProtoReflect.Descriptor instead.
 func (*Saved) Descriptor() ([]byte, []int) {
-	return file_internal_core_region_directory_directorypb_directory_proto_rawDescGZIP(), []int{20}
+	return file_internal_core_region_directory_directorypb_directory_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Saved) GetNear() *ClusterMap {
@@ -1841,7 +1936,7 @@ type Command struct {
 
 func (x *Command) Reset() {
 	*x = Command{}
-	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[21]
+	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1853,7 +1948,7 @@ func (x *Command) String() string {
 func (*Command) ProtoMessage() {}
 
 func (x *Command) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[21]
+	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1866,7 +1961,7 @@ func (x *Command) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Command.ProtoReflect.Descriptor instead.
 func (*Command) Descriptor() ([]byte, []int) {
-	return file_internal_core_region_directory_directorypb_directory_proto_rawDescGZIP(), []int{21}
+	return file_internal_core_region_directory_directorypb_directory_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Command) GetId() uint64 {
@@ -1923,7 +2018,7 @@ type Swap struct {
 
 func (x *Swap) Reset() {
 	*x = Swap{}
-	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[22]
+	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1935,7 +2030,7 @@ func (x *Swap) String() string {
 func (*Swap) ProtoMessage() {}
 
 func (x *Swap) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[22]
+	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1948,7 +2043,7 @@ func (x *Swap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Swap.ProtoReflect.Descriptor instead.
 func (*Swap) Descriptor() ([]byte, []int) {
-	return file_internal_core_region_directory_directorypb_directory_proto_rawDescGZIP(), []int{22}
+	return file_internal_core_region_directory_directorypb_directory_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Swap) GetName() string {
@@ -1982,7 +2077,7 @@ type Document struct {
 
 func (x *Document) Reset() {
 	*x = Document{}
-	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[23]
+	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1994,7 +2089,7 @@ func (x *Document) String() string {
 func (*Document) ProtoMessage() {}
 
 func (x *Document) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[23]
+	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2007,7 +2102,7 @@ func (x *Document) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Document.ProtoReflect.Descriptor instead.
 func (*Document) Descriptor() ([]byte, []int) {
-	return file_internal_core_region_directory_directorypb_directory_proto_rawDescGZIP(), []int{23}
+	return file_internal_core_region_directory_directorypb_directory_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Document) GetVersion() uint64 {
@@ -2047,7 +2142,7 @@ type Counters struct {
 
 func (x *Counters) Reset() {
 	*x = Counters{}
-	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[24]
+	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2059,7 +2154,7 @@ func (x *Counters) String() string {
 func (*Counters) ProtoMessage() {}
 
 func (x *Counters) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[24]
+	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2072,7 +2167,7 @@ func (x *Counters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Counters.ProtoReflect.Descriptor instead.
 func (*Counters) Descriptor() ([]byte, []int) {
-	return file_internal_core_region_directory_directorypb_directory_proto_rawDescGZIP(), []int{24}
+	return file_internal_core_region_directory_directorypb_directory_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Counters) GetClusterMapVersion() uint64 {
@@ -2204,7 +2299,7 @@ const file_internal_core_region_directory_directorypb_directory_proto_rawDesc = 
 	"\x04Hint\x12\x16\n" +
 	"\x06leader\x18\x01 \x01(\tR\x06leader\x12\"\n" +
 	"\rname_taken_at\x18\x02 \x01(\tR\vnameTakenAt\x120\n" +
-	"\x05moved\x18\x03 \x03(\v2\x1a.homeport.directory.MemberR\x05moved\"\x8b\x03\n" +
+	"\x05moved\x18\x03 \x03(\v2\x1a.homeport.directory.MemberR\x05moved\"\xb0\x03\n" +
 	"\x06Update\x12\x16\n" +
 	"\x06ticket\x18\x01 \x01(\x06R\x06ticket\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12-\n" +
@@ -2214,11 +2309,12 @@ const file_internal_core_region_directory_directorypb_directory_proto_rawDesc = 
 	"\brevision\x18\x06 \x01(\x04R\brevision\x124\n" +
 	"\x16credential_lease_until\x18\a \x01(\x03R\x14credentialLeaseUntil\x12\x19\n" +
 	"\bin_force\x18\b \x01(\bR\ainForce\x12D\n" +
-	"\fintroduction\x18\t \x01(\v2 .homeport.directory.IntroductionR\fintroduction\"|\n" +
+	"\fintroduction\x18\t \x01(\v2 .homeport.directory.IntroductionR\fintroduction\x12#\n" +
+	"\rmissed_knocks\x18< \x01(\rR\fmissedKnocks\"|\n" +
 	"\fIntroduction\x12\x18\n" +
 	"\ahistory\x18\x01 \x01(\x06R\ahistory\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x128\n" +
-	"\bancestry\x18\x03 \x03(\v2\x1c.homeport.directory.AncestorR\bancestry\"\x81\x03\n" +
+	"\bancestry\x18\x03 \x03(\v2\x1c.homeport.directory.AncestorR\bancestry\"\x8c\x04\n" +
 	"\x06Report\x12\x16\n" +
 	"\x06ticket\x18\x01 \x01(\x06R\x06ticket\x128\n" +
 	"\beditions\x18\x02 \x01(\v2\x1c.homeport.directory.EditionsR\beditions\x128\n" +
@@ -2230,7 +2326,14 @@ const file_internal_core_region_directory_directorypb_directory_proto_rawDesc = 
 	"\aversion\x18\t \x01(\x04R\aversion\x12\x18\n" +
 	"\ainstant\x18\n" +
 	" \x01(\x03R\ainstant\x12,\n" +
-	"\x04work\x18\v \x01(\v2\x18.homeport.directory.WorkR\x04work\"W\n" +
+	"\x04work\x18\v \x01(\v2\x18.homeport.directory.WorkR\x04work\x128\n" +
+	"\bsickness\x18< \x01(\v2\x1c.homeport.directory.SicknessR\bsickness\x12#\n" +
+	"\rchunks_copied\x18= \x01(\x04R\fchunksCopied\x12*\n" +
+	"\x11copies_failing_to\x18> \x03(\tR\x0fcopiesFailingTo\"Q\n" +
+	"\bSickness\x12\x14\n" +
+	"\x05cause\x18\x01 \x01(\rR\x05cause\x12\x18\n" +
+	"\alasting\x18\x02 \x01(\bR\alasting\x12\x15\n" +
+	"\x06for_ms\x18\x03 \x01(\x03R\x05forMs\"W\n" +
 	"\x04Work\x125\n" +
 	"\x06shards\x18\x01 \x03(\v2\x1d.homeport.directory.ShardWorkR\x06shards\x12\x18\n" +
 	"\aunusual\x18\x02 \x01(\bR\aunusual\"@\n" +
@@ -2323,7 +2426,7 @@ func file_internal_core_region_directory_directorypb_directory_proto_rawDescGZIP
 }
 
 var file_internal_core_region_directory_directorypb_directory_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_core_region_directory_directorypb_directory_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_internal_core_region_directory_directorypb_directory_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_internal_core_region_directory_directorypb_directory_proto_goTypes = []any{
 	(Duty)(0),                      // 0: homeport.directory.Duty
 	(*ClusterMap)(nil),             // 1: homeport.directory.ClusterMap
@@ -2339,25 +2442,26 @@ var file_internal_core_region_directory_directorypb_directory_proto_goTypes = []
 	(*Update)(nil),                 // 11: homeport.directory.Update
 	(*Introduction)(nil),           // 12: homeport.directory.Introduction
 	(*Report)(nil),                 // 13: homeport.directory.Report
-	(*Work)(nil),                   // 14: homeport.directory.Work
-	(*ShardWork)(nil),              // 15: homeport.directory.ShardWork
-	(*Holdings)(nil),               // 16: homeport.directory.Holdings
-	(*Replica)(nil),                // 17: homeport.directory.Replica
-	(*Ask)(nil),                    // 18: homeport.directory.Ask
-	(*Tell)(nil),                   // 19: homeport.directory.Tell
-	(*Exchange)(nil),               // 20: homeport.directory.Exchange
-	(*Saved)(nil),                  // 21: homeport.directory.Saved
-	(*Command)(nil),                // 22: homeport.directory.Command
-	(*Swap)(nil),                   // 23: homeport.directory.Swap
-	(*Document)(nil),               // 24: homeport.directory.Document
-	(*Counters)(nil),               // 25: homeport.directory.Counters
-	(*homeportv1.Credential)(nil),  // 26: homeport.v1.Credential
-	(*homeportv1.AuditRecord)(nil), // 27: homeport.v1.AuditRecord
+	(*Sickness)(nil),               // 14: homeport.directory.Sickness
+	(*Work)(nil),                   // 15: homeport.directory.Work
+	(*ShardWork)(nil),              // 16: homeport.directory.ShardWork
+	(*Holdings)(nil),               // 17: homeport.directory.Holdings
+	(*Replica)(nil),                // 18: homeport.directory.Replica
+	(*Ask)(nil),                    // 19: homeport.directory.Ask
+	(*Tell)(nil),                   // 20: homeport.directory.Tell
+	(*Exchange)(nil),               // 21: homeport.directory.Exchange
+	(*Saved)(nil),                  // 22: homeport.directory.Saved
+	(*Command)(nil),                // 23: homeport.directory.Command
+	(*Swap)(nil),                   // 24: homeport.directory.Swap
+	(*Document)(nil),               // 25: homeport.directory.Document
+	(*Counters)(nil),               // 26: homeport.directory.Counters
+	(*homeportv1.Credential)(nil),  // 27: homeport.v1.Credential
+	(*homeportv1.AuditRecord)(nil), // 28: homeport.v1.AuditRecord
 }
 var file_internal_core_region_directory_directorypb_directory_proto_depIdxs = []int32{
 	4,  // 0: homeport.directory.ClusterMap.members:type_name -> homeport.directory.Member
 	5,  // 1: homeport.directory.ClusterMap.groups:type_name -> homeport.directory.Group
-	26, // 2: homeport.directory.ClusterMap.credentials:type_name -> homeport.v1.Credential
+	27, // 2: homeport.directory.ClusterMap.credentials:type_name -> homeport.v1.Credential
 	3,  // 3: homeport.directory.ClusterMap.levels:type_name -> homeport.directory.Levels
 	2,  // 4: homeport.directory.ClusterMap.ancestry:type_name -> homeport.directory.Ancestor
 	0,  // 5: homeport.directory.Member.duty:type_name -> homeport.directory.Duty
@@ -2366,8 +2470,8 @@ var file_internal_core_region_directory_directorypb_directory_proto_depIdxs = []
 	10, // 8: homeport.directory.Message.hint:type_name -> homeport.directory.Hint
 	11, // 9: homeport.directory.Message.update:type_name -> homeport.directory.Update
 	13, // 10: homeport.directory.Message.report:type_name -> homeport.directory.Report
-	18, // 11: homeport.directory.Message.ask:type_name -> homeport.directory.Ask
-	19, // 12: homeport.directory.Message.tell:type_name -> homeport.directory.Tell
+	19, // 11: homeport.directory.Message.ask:type_name -> homeport.directory.Ask
+	20, // 12: homeport.directory.Message.tell:type_name -> homeport.directory.Tell
 	7,  // 13: homeport.directory.Hello.editions:type_name -> homeport.directory.Editions
 	2,  // 14: homeport.directory.Hello.ancestry:type_name -> homeport.directory.Ancestor
 	4,  // 15: homeport.directory.Hint.moved:type_name -> homeport.directory.Member
@@ -2377,24 +2481,25 @@ var file_internal_core_region_directory_directorypb_directory_proto_depIdxs = []
 	12, // 19: homeport.directory.Update.introduction:type_name -> homeport.directory.Introduction
 	2,  // 20: homeport.directory.Introduction.ancestry:type_name -> homeport.directory.Ancestor
 	7,  // 21: homeport.directory.Report.editions:type_name -> homeport.directory.Editions
-	16, // 22: homeport.directory.Report.holdings:type_name -> homeport.directory.Holdings
-	14, // 23: homeport.directory.Report.work:type_name -> homeport.directory.Work
-	15, // 24: homeport.directory.Work.shards:type_name -> homeport.directory.ShardWork
-	17, // 25: homeport.directory.Holdings.replicas:type_name -> homeport.directory.Replica
-	1,  // 26: homeport.directory.Tell.cluster_map:type_name -> homeport.directory.ClusterMap
-	6,  // 27: homeport.directory.Exchange.deltas:type_name -> homeport.directory.Delta
-	1,  // 28: homeport.directory.Saved.near:type_name -> homeport.directory.ClusterMap
-	1,  // 29: homeport.directory.Saved.remote:type_name -> homeport.directory.ClusterMap
-	1,  // 30: homeport.directory.Command.amendment:type_name -> homeport.directory.ClusterMap
-	23, // 31: homeport.directory.Command.swap:type_name -> homeport.directory.Swap
-	27, // 32: homeport.directory.Command.audit:type_name -> homeport.v1.AuditRecord
-	3,  // 33: homeport.directory.Counters.levels:type_name -> homeport.directory.Levels
-	2,  // 34: homeport.directory.Counters.ancestry:type_name -> homeport.directory.Ancestor
-	35, // [35:35] is the sub-list for method output_type
-	35, // [35:35] is the sub-list for method input_type
-	35, // [35:35] is the sub-list for extension type_name
-	35, // [35:35] is the sub-list for extension extendee
-	0,  // [0:35] is the sub-list for field type_name
+	17, // 22: homeport.directory.Report.holdings:type_name -> homeport.directory.Holdings
+	15, // 23: homeport.directory.Report.work:type_name -> homeport.directory.Work
+	14, // 24: homeport.directory.Report.sickness:type_name -> homeport.directory.Sickness
+	16, // 25: homeport.directory.Work.shards:type_name -> homeport.directory.ShardWork
+	18, // 26: homeport.directory.Holdings.replicas:type_name -> homeport.directory.Replica
+	1,  // 27: homeport.directory.Tell.cluster_map:type_name -> homeport.directory.ClusterMap
+	6,  // 28: homeport.directory.Exchange.deltas:type_name -> homeport.directory.Delta
+	1,  // 29: homeport.directory.Saved.near:type_name -> homeport.directory.ClusterMap
+	1,  // 30: homeport.directory.Saved.remote:type_name -> homeport.directory.ClusterMap
+	1,  // 31: homeport.directory.Command.amendment:type_name -> homeport.directory.ClusterMap
+	24, // 32: homeport.directory.Command.swap:type_name -> homeport.directory.Swap
+	28, // 33: homeport.directory.Command.audit:type_name -> homeport.v1.AuditRecord
+	3,  // 34: homeport.directory.Counters.levels:type_name -> homeport.directory.Levels
+	2,  // 35: homeport.directory.Counters.ancestry:type_name -> homeport.directory.Ancestor
+	36, // [36:36] is the sub-list for method output_type
+	36, // [36:36] is the sub-list for method input_type
+	36, // [36:36] is the sub-list for extension type_name
+	36, // [36:36] is the sub-list for extension extendee
+	0,  // [0:36] is the sub-list for field type_name
 }
 
 func init() { file_internal_core_region_directory_directorypb_directory_proto_init() }
@@ -2410,15 +2515,15 @@ func file_internal_core_region_directory_directorypb_directory_proto_init() {
 		(*Message_Ask)(nil),
 		(*Message_Tell)(nil),
 	}
-	file_internal_core_region_directory_directorypb_directory_proto_msgTypes[19].OneofWrappers = []any{}
-	file_internal_core_region_directory_directorypb_directory_proto_msgTypes[22].OneofWrappers = []any{}
+	file_internal_core_region_directory_directorypb_directory_proto_msgTypes[20].OneofWrappers = []any{}
+	file_internal_core_region_directory_directorypb_directory_proto_msgTypes[23].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_core_region_directory_directorypb_directory_proto_rawDesc), len(file_internal_core_region_directory_directorypb_directory_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   25,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
