@@ -84,6 +84,8 @@ var explainedBy = map[alarm.Code]Faults{
 	alarm.NoSecondReplica:       silence,
 	alarm.NoGrant:               silence,
 	alarm.NodesApart:            silence,
+	alarm.NodeSick:              silence &^ Overload, // A node that is only busy is not sick.
+	alarm.MoveStuck:             silence,
 	alarm.TakenOver:             away,
 	alarm.OutageUndelivered:     away,
 	alarm.StrandedWrites:        away,
