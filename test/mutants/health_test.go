@@ -16,6 +16,8 @@ var healthMutants = []mutant{
 	oneEdit("health: take load for sickness",
 		"health/judge.go", "s.Peers, busy)", "s.Peers, busy && false)",
 		healthStory("TestCallersCannotMakeANodeSickOrMoveItsLeadership")),
+	oneEdit("health: take load on a crowded machine for sickness",
+		"health/judge.go", "else if j.outworks(s.Peers)", "else if false", catcher{"internal/core/health", "TestWhoIsSick"}),
 	oneEdit("health: judge a node without its peers",
 		"health/waits.go", "max(feltAtTimes, worseFactor*theirs.Longest)", "feltAtTimes",
 		healthStory("TestNodesThatAreAllAlikeAreNotSick")),

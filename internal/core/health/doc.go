@@ -15,8 +15,8 @@
 //
 //   - Only a node judges itself, and it declares the verdict. So no two nodes can each find the other worse.
 //   - Slow and Sick are relative. A cell whose nodes are all alike has neither, however slow they are.
-//   - Load is no sickness. Load delays some work and a fault delays all of it, so a node that is getting much done is
-//     judged by its shortest waits alone. A leader has more to do than its peers, so it first gives up its groups.
+//   - Load is no sickness. Load delays some work and a fault delays all of it, so a node that is getting much done, or
+//     much more than a peer, is judged by its shortest waits alone. A leader has more to do, so it first gives up its groups.
 //   - A node that relapses is distrusted for longer each time, since it may look well only while it is spared.
 //   - No answer depends on a verdict. A wrong one costs time.
 package health

@@ -1,6 +1,7 @@
 package health
 
 import (
+	"slices"
 	"time"
 
 	"tidewell.dev/homeport/internal/limits"
@@ -59,6 +60,8 @@ type Report struct {
 	SyncTime time.Duration
 	// Waits is how long it has lately waited, leaving out its one worst period.
 	Waits Waits
+	// Cores is how many its process has lately used.
+	Cores float64
 }
 
 // Judge judges one node. The zero value is ready, and all its methods run on that node's loop.
@@ -66,6 +69,7 @@ type Judge struct {
 	tickedAt      machine.Instant
 	reviewedAt    machine.Instant
 	processorTime time.Duration // at that review
+	cores         float64       // a moving average
 
 	waits      waitHistory
 	turnaround turnaround
@@ -98,17 +102,27 @@ func (j *Judge) Tick(now machine.Instant, s Sample, situation func() Situation) 
 
 func (j *Judge) review(elapsed time.Duration, s Situation) {
 	// A process that has had a third of a core is not starved of time. It has been given much to do.
-	busy := s.Copying || 3*(s.ProcessorTime-j.processorTime) >= elapsed
-	j.processorTime = s.ProcessorTime
+	cores := float64(s.ProcessorTime-j.processorTime) / float64(elapsed)
+	busy := s.Copying || cores >= 1.0/3
+	j.processorTime, j.cores = s.ProcessorTime, (j.cores+cores)/2
 	elapsed = min(elapsed, 2*period)
 
-	findings := compare(j.waits.endPeriod(), s.Peers, busy)
+	waits := j.waits.endPeriod()
+	findings := compare(waits, s.Peers, busy)
 	behind := j.turnaround.outpaced(s.Peers) || s.Leads && findings.anyWorse()
 	if j.slowness.review(elapsed, behind, s.Leads, j.turnaround.quiet()) {
 		findings = noFindings
+	} else if j.outworks(s.Peers) {
+		findings = compare(waits, s.Peers, true)
 	}
 	j.sickness.review(elapsed, findings, s, j.slowness.resting())
 	j.turnaround.endPeriod()
+}
+
+// outworks reports whether the node has had far more processor time than some peer. On a crowded machine nobody gets a
+// third of a core, and the node that callers flood waits longest. It may lead worse for that, but it is not Sick.
+func (j *Judge) outworks(peers []Peer) bool {
+	return slices.ContainsFunc(peers, func(p Peer) bool { return j.cores > 1.5*p.Cores })
 }
 
 // TookOverFromSlow notes that a Slow peer has handed this node a group.
@@ -131,4 +145,6 @@ func (j *Judge) Verdict() Verdict {
 }
 
 // Report returns what the node's peers should be told.
-func (j *Judge) Report() Report { return Report{SyncTime: j.turnaround.mean, Waits: j.waits.usual} }
+func (j *Judge) Report() Report {
+	return Report{SyncTime: j.turnaround.mean, Waits: j.waits.usual, Cores: j.cores}
+}

@@ -23,7 +23,7 @@ type node struct {
 
 func beside(peerSync Wait) *node {
 	quick := Wait{leastWait, ms}
-	peer := Peer{Report: Report{Waits: Waits{Loop: quick, Disk: peerSync, Lag: quick}}}
+	peer := Peer{Report: Report{Waits: Waits{Loop: quick, Disk: peerSync, Lag: quick}, Cores: 0.1}}
 	return &node{now: 1 << 40, Situation: Situation{Peers: []Peer{peer}}}
 }
 
@@ -55,6 +55,8 @@ func TestWhoIsSick(t *testing.T) {
 		"even if it is busy":                {own: slowDisk, peer: quickDisk, cores: 1, want: true},
 		"some are slow":                     {own: unevenDisk, peer: quickDisk, want: true},
 		"but load does that":                {own: unevenDisk, peer: quickDisk, cores: 1},
+		"also on a crowded machine":         {own: unevenDisk, peer: quickDisk, cores: 0.2},
+		"it does no more than its peer":     {own: unevenDisk, peer: quickDisk, cores: 0.1, want: true},
 		"its peer's are as slow":            {own: slowDisk, peer: slowDisk},
 		"some of its peer's are slower":     {own: slowDisk, peer: unevenDisk},
 		"its peer has none":                 {own: slowDisk},

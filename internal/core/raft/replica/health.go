@@ -128,7 +128,7 @@ func (p *peer) tellHealth(heartbeat *replicapb.NodeHeartbeat) {
 	if p.host.Level() < release.Rolling {
 		return
 	}
-	heartbeat.Waits = &replicapb.Waits{EchoHeldNs: int64(p.host.m.Now().Sub(p.calendar.at))}
+	heartbeat.Waits = &replicapb.Waits{EchoHeldNs: int64(p.host.m.Now().Sub(p.calendar.at)), Cores: float32(report.Cores)}
 	for _, w := range report.Waits {
 		heartbeat.Waits.ShortestUs = append(heartbeat.Waits.ShortestUs, uint64(w.Shortest.Microseconds()))
 		heartbeat.Waits.LongestUs = append(heartbeat.Waits.LongestUs, uint64(w.Longest.Microseconds()))
@@ -141,6 +141,7 @@ func (p *peer) hearHealth(heartbeat *replicapb.NodeHeartbeat) {
 	if waits == nil {
 		return
 	}
+	p.report.Cores = float64(waits.Cores)
 	for i := range min(len(p.report.Waits), len(waits.ShortestUs), len(waits.LongestUs)) {
 		p.report.Waits[i] = health.Wait{
 			Shortest: time.Duration(waits.ShortestUs[i]) * time.Microsecond,

@@ -1298,7 +1298,9 @@ type Waits struct {
 	ShortestUs []uint64               `protobuf:"varint,1,rep,packed,name=shortest_us,json=shortestUs,proto3" json:"shortest_us,omitempty"`
 	LongestUs  []uint64               `protobuf:"varint,2,rep,packed,name=longest_us,json=longestUs,proto3" json:"longest_us,omitempty"`
 	// How long ago the heartbeat arrived whose clock this one echoes.
-	EchoHeldNs    int64 `protobuf:"varint,3,opt,name=echo_held_ns,json=echoHeldNs,proto3" json:"echo_held_ns,omitempty"`
+	EchoHeldNs int64 `protobuf:"varint,3,opt,name=echo_held_ns,json=echoHeldNs,proto3" json:"echo_held_ns,omitempty"`
+	// How many the sender's process has lately used.
+	Cores         float32 `protobuf:"fixed32,4,opt,name=cores,proto3" json:"cores,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1350,6 +1352,13 @@ func (x *Waits) GetLongestUs() []uint64 {
 func (x *Waits) GetEchoHeldNs() int64 {
 	if x != nil {
 		return x.EchoHeldNs
+	}
+	return 0
+}
+
+func (x *Waits) GetCores() float32 {
+	if x != nil {
+		return x.Cores
 	}
 	return 0
 }
@@ -3372,14 +3381,15 @@ const file_internal_core_raft_replica_replicapb_replica_proto_rawDesc = "" +
 	"\tduplicate\x18\" \x01(\bR\tduplicate\x12*\n" +
 	"\x04room\x18) \x01(\v2\x16.homeport.replica.RoomR\x04room\x12\x17\n" +
 	"\aunix_ms\x18: \x01(\x03R\x06unixMs\x12-\n" +
-	"\x05waits\x18< \x01(\v2\x17.homeport.replica.WaitsR\x05waits\"i\n" +
+	"\x05waits\x18< \x01(\v2\x17.homeport.replica.WaitsR\x05waits\"\x7f\n" +
 	"\x05Waits\x12\x1f\n" +
 	"\vshortest_us\x18\x01 \x03(\x04R\n" +
 	"shortestUs\x12\x1d\n" +
 	"\n" +
 	"longest_us\x18\x02 \x03(\x04R\tlongestUs\x12 \n" +
 	"\fecho_held_ns\x18\x03 \x01(\x03R\n" +
-	"echoHeldNs\"l\n" +
+	"echoHeldNs\x12\x14\n" +
+	"\x05cores\x18\x04 \x01(\x02R\x05cores\"l\n" +
 	"\x04Room\x12\x16\n" +
 	"\x06writes\x18\x01 \x01(\x12R\x06writes\x12\x18\n" +
 	"\adeletes\x18\x02 \x01(\x12R\adeletes\x12\x14\n" +

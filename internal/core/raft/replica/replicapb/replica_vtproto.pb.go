@@ -11,6 +11,7 @@ import (
 	proto "google.golang.org/protobuf/proto"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	io "io"
+	math "math"
 )
 
 const (
@@ -383,6 +384,7 @@ func (m *Waits) CloneVT() *Waits {
 	}
 	r := new(Waits)
 	r.EchoHeldNs = m.EchoHeldNs
+	r.Cores = m.Cores
 	if rhs := m.ShortestUs; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -2265,6 +2267,12 @@ func (m *Waits) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Cores != 0 {
+		i -= 4
+		binary.LittleEndian.PutUint32(dAtA[i:], uint32(math.Float32bits(float32(m.Cores))))
+		i--
+		dAtA[i] = 0x25
 	}
 	if m.EchoHeldNs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EchoHeldNs))
@@ -4515,6 +4523,9 @@ func (m *Waits) SizeVT() (n int) {
 	}
 	if m.EchoHeldNs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.EchoHeldNs))
+	}
+	if m.Cores != 0 {
+		n += 5
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8377,6 +8388,17 @@ func (m *Waits) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 4:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Cores", wireType)
+			}
+			var v uint32
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
+			m.Cores = float32(math.Float32frombits(v))
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
