@@ -181,6 +181,12 @@ func hidesWrites(item *pb.StrandedWrite) bool {
 	return item.Conflict == 0 || item.Conflict == pb.StrandedConflict_STRANDED_CONFLICT_EARLIER && item.ConflictKey != ""
 }
 
+// awaitsStock reports whether an item says that force would be refused for its stock, until earlier items are made. That
+// comes before what has happened to its other records. checkForecast judges whether it is so.
+func awaitsStock(item *pb.StrandedWrite) bool {
+	return item.Conflict == pb.StrandedConflict_STRANDED_CONFLICT_EARLIER && isStock(item.ConflictKey) && item.ForceRefusal != ""
+}
+
 // checkConflict judges what the final ledger says a replay of an item would meet.
 func (t *tenant) checkConflict(w *write) {
 	says := w.item.Conflict
@@ -191,7 +197,7 @@ func (t *tenant) checkConflict(w *write) {
 		return
 	}
 	for _, op := range w.item.Ops {
-		if isStock(op.Key) { // See stock.go.
+		if isStock(op.Key) || awaitsStock(w.item) { // See stock.go.
 			continue
 		}
 		if later := t.writeUnderReplays(w, op.Key, t.trunk.end()); later != nil && hidesWrites(w.item) {

@@ -205,6 +205,8 @@ func (k stockKeeper) checkForecast(w *write, o outlook, surelyWritten bool) {
 		}
 	case says == pb.StrandedConflict_STRANDED_CONFLICT_TENANT, k.partlyKnown() && says != 0:
 	case says == pb.StrandedConflict_STRANDED_CONFLICT_EARLIER && key == "": // Its tenant may not exist.
+	case awaitsStock(w.item) && o.now == pass:
+		k.violate(ruleConflict, "an item says that force would be refused for "+key+", and no guard fails", w.item)
 	case o.inTurn == fail && (o.first || surelyWritten && len(w.item.Resolves) == 0):
 		k.violate(ruleConflict, "an item does not say that force would be refused in its turn", w.item)
 	case o.now == fail && (o.first || says != pb.StrandedConflict_STRANDED_CONFLICT_EARLIER):
