@@ -18,8 +18,10 @@ func TestLeapsAgeTheShards(t *testing.T) {
 	r.sufferLongOutage(rand.New(rand.NewPCG(1, 1)))
 	r.recover()
 	r.reconcile()
-	r.leap(dayLeap)
-	r.world.Run(time.Minute)
+	for range 2 { // The region that empties its items first finds the other's, and looks again a day later.
+		r.leap(dayLeap)
+		r.world.Run(time.Minute)
+	}
 	if len(r.errs) > 0 {
 		t.Fatal(r.errs)
 	}

@@ -242,7 +242,7 @@ func TestASlowLeaderGivesWayBeforeTheUpgradeAndIsNamedAfterIt(t *testing.T) {
 		Equal(c, "that it knocks where the last release has no lane", topic == machine.TopicKnock, false)
 	}
 	sick, _ := c.LeaderOf(East, "acme")
-	sicknesses["disk"](c, sick)
+	sick.Machine.Slowness = time.Second // Until the upgrade is finished, only a disk that keeps hanging is noticed.
 	shop(c, 20*time.Second, asAClient(c))
 	Equal(c, "that it leads", leads(sick), false)
 	c.Sent = nil
