@@ -198,7 +198,6 @@ sketch that we began from, and *the peak* is [benchmarks/workloads/peak.json](..
 
 ### What the checks found
 
-- [The judgement of health is not in the tree](findings/the-judgement-of-health-is-not-in-the-tree.md): bugs 1313 and 1314, and where their fix is
 - [Tests without their fixes](findings/tests-without-their-fixes.md): seventeen fixes taken out again, and the parts whose loss no test noticed
 - [Tests that failed rarely](findings/tests-that-failed-rarely.md): what repeats on crowded cores showed, and the checker's rules that are now too loose
 - [What the models found](findings/what-the-models-found.md): seven small models, and a mutant for each rule

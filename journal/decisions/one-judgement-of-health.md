@@ -38,6 +38,16 @@ The second run still had many single periods that looked bad. So a shortest wait
 
 The price is that a node which gets over a third of a core, and needs more, is taken for overloaded. No figure of its own tells the two apart.
 
+**A third of a core was not enough of a test.** We ran the whole cluster on two cores, and looked in its logs for any verdict of sickness.
+
+| Load | Rules | Runs | Found sick |
+|---|---|---|---|
+| Many times what it can serve, for over five minutes, with all processes stopped for up to 2 s in every 10 | As above | 2 | Never |
+| One node at a time is flooded over HTTP, beside 14 processes that spin | As above | 1 | 3 times, for its round trips |
+| The same, beside 14 or 24 | A node that uses 1.5 times the processor time of some peer is busy too | 2 | Never |
+
+The flooded leader still hands its groups over, which helps it. Only sickness goes by the new rule, or a throttled leader would never be slow.
+
 ## What it gains
 
 Twelve callers write through a gateway and read with the token. One node is sick from second 0. These are single runs on a crowded machine.
