@@ -22,6 +22,7 @@ const usage = `Usage: benchmarks/cell/run [flags] TRIAL...
   feed      the peak without and with a consumer of the change feed, in turn: server cores, and its delay
   replay    a bulk replay of stranded writes under the peak: its rate, and the write latency beside the usual
   threads   the most writes a second with 2 threads a node and with 8, and what is served in an overload
+  idle      server cores with no requests, and then the waits at a twentieth of the peak; compare counts of -shards
   orders    orders of 40 lines from both coasts to one merchant, each one commit of adds
   rewrites  the same orders, each of which reads its stock and writes it back
 

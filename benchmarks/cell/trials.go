@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"math"
 	"strings"
+
+	"tidewell.dev/homeport/internal/bench/results"
 )
 
 // A trial returns what it found, in a line.
@@ -14,6 +16,7 @@ var trials = map[string]func(context.Context) (string, error){
 	"get":     gets.cost,
 	"list":    lists.cost,
 	"threads": scaleThreads,
+	"idle":    idle,
 
 	"parts":       hold(peak, peakWrites, peakReads),
 	"peak-writes": hold(peakWrites),
@@ -66,14 +69,17 @@ func hold(parts ...traffic) func(context.Context) (string, error) {
 				if err != nil {
 					return err
 				}
-				findings = append(findings, fmt.Sprintf(
-					"write p50 %.2f ms, write p99 %.2f ms, read p99 %.2f ms, missed %.4f%%, %.2f server cores%s",
-					p.WriteMs.P50, p.WriteMs.P99, p.ReadMs.P99, 100*p.FailedShare, p.ServerCoresBusy, c.costs))
+				findings = append(findings, describeWaits(p)+c.costs)
 			}
 			return nil
 		})
 		return strings.Join(findings, "\n"), err
 	}
+}
+
+func describeWaits(p results.Phase) string {
+	return fmt.Sprintf("write p50 %.2f ms, write p99 %.2f ms, read p99 %.2f ms, missed %.4f%%, %.2f server cores",
+		p.WriteMs.P50, p.WriteMs.P99, p.ReadMs.P99, 100*p.FailedShare, p.ServerCoresBusy)
 }
 
 func (t traffic) cost(ctx context.Context) (finding string, err error) {
