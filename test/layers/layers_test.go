@@ -45,7 +45,7 @@ var rows = [][]string{
 	{"core/region/lease"},
 	{"core/region/directory"},
 	{"core/raft/replica"},
-	{"core/raft/wal"},
+	{"core/raft/wal", "core/raft/replica/peers"},
 	{"core/raft/replica/replicapb", "core/raft/replica/succession", "core/raft/replica/folder"},
 	{"core/storage/compression", "core/call", "core/raft/admission"},
 	{"core/frontdoor/quota"},

@@ -42,7 +42,7 @@ var historyMutants = []mutant{
 	},
 	{
 		"histories: keep a rival as leader unless it serves",
-		[]edit{{"raft/replica/report.go", " || vf.historian.mayBeRival(from.name)):", "):"}},
+		[]edit{{"raft/replica/report.go", " || vf.historian.mayBeRival(from.Name)):", "):"}},
 		catcher{"internal/core/raft/replica", "TestARivalThatIsElectedUnawaresIsGivenUp"},
 	},
 	{

@@ -4,7 +4,7 @@ package mutants
 var identityMutants = []mutant{
 	{
 		"identity: forget which disk a peer last had",
-		[]edit{{"raft/replica/disk_id.go", "h.disks.latest[d.Node] = diskRecord{diskID: diskIDOf(d), address: d.Address}", "if d.Node == h.name {\nh.disks.latest[d.Node] = diskRecord{diskID: diskIDOf(d), address: d.Address}\n}"}},
+		[]edit{{"raft/replica/peers/disks.go", "s.disks.latest[d.Node] = diskRecord{diskID: diskIDOf(d), address: d.Address}", "if d.Node == s.name {\ns.disks.latest[d.Node] = diskRecord{diskID: diskIDOf(d), address: d.Address}\n}"}},
 		catcher{"test/stories/ledger", "TestAFormerFolderDoesNotPassForCurrent"},
 	},
 	{

@@ -571,7 +571,7 @@ var repairMutants = []mutant{
 	},
 	{
 		"repair: erase a replica that has moved away before its writes are rescued",
-		[]edit{{"raft/replica/report.go", " && vf.logMender.rescued(from.name)", ""}},
+		[]edit{{"raft/replica/report.go", " && vf.logMender.rescued(from.Name)", ""}},
 		catcher{"internal/core/raft/replica", "TestEntriesThatAreGivenUpAreRescuedBeforeTheirReplicasMoveAway"},
 	},
 	{

@@ -34,7 +34,7 @@ var restartMutants = []mutant{
 	},
 	{
 		"restarts: take one's own isolation for a voter's silence",
-		[]edit{{"raft/replica/absent.go", "h.now-p.changedAt < latecomersWait", "false"}},
+		[]edit{{"raft/replica/absent.go", "p.Unchanged() < latecomersWait", "false"}},
 		catcher{"internal/core/raft/replica", "TestAStandingWordSparesNoVoterAsAnotherIsFirstHeard"},
 	},
 }

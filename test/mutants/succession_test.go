@@ -81,27 +81,27 @@ var successionMutants = []mutant{
 	},
 	{
 		"succession: believe what a running node's namesake says of disks",
-		[]edit{{"raft/replica/disk_id.go", "heartbeat.PeerDisks = nil", ""}},
+		[]edit{{"raft/replica/peers/disks.go", "heartbeat.PeerDisks = nil", ""}},
 		catcher{"internal/core/raft/replica", "TestWhatARunningNodesNamesakeSaysOfDisksIsNotBelieved"},
 	},
 	{
 		"succession: hear a duplicate that another peer ignores",
-		[]edit{{"raft/replica/duplicate.go", "heartbeat.Duplicate ||", ""}},
+		[]edit{{"raft/replica/peers/duplicate.go", "heartbeat.Duplicate ||", ""}},
 		catcher{"test/stories/copies", "TestARestartBesideTwoIgnoredCopiesStopsNothing"},
 	},
 	{
 		"succession: hear a duplicate just after a start",
-		[]edit{{"raft/replica/disk_id.go", ", address: d.Address}", "}"}},
+		[]edit{{"raft/replica/peers/disks.go", ", address: d.Address}", "}"}},
 		catcher{"test/stories/copies", "TestEveryNodeRestartsBesideIgnoredCopies"},
 	},
 	{
 		"succession: hear a duplicate before it can have been told",
-		[]edit{{"raft/replica/duplicate.go", " || moved && h.now-p.challengedAt <= longestHiccup", ""}},
+		[]edit{{"raft/replica/peers/duplicate.go", " || moved && s.now()-p.challengedAt <= LongestHiccup", ""}},
 		catcher{"test/stories/copies", "TestCopiesThatStartBesideANodeWhichMissesTheOriginalsAreIgnored"},
 	},
 	{
 		"succession: let a duplicate stop asking whether its name is taken",
-		[]edit{{"raft/replica/peer.go", "p.askRefuserAgain(heartbeat)", ""}},
+		[]edit{{"raft/replica/peers/heartbeat.go", "p.askRefuserAgain(heartbeat)", ""}},
 		catcher{"test/stories/copies", "TestCopiesThatHaveFoundEachOtherStayIgnoredInACut"},
 	},
 	{

@@ -1207,7 +1207,7 @@ var mutants = []mutant{
 	},
 	{
 		"follow a rival history that has a higher term",
-		[]edit{{"raft/replica/group.go", "&& g.historian.mayBeRival(from.name) {", "&& false {"}},
+		[]edit{{"raft/replica/group.go", "&& g.historian.mayBeRival(from.Name) {", "&& false {"}},
 		catcher{"internal/core/raft/replica", "TestAVoterThatStayedUpYieldsToThoseThatWentOnWithoutIt"},
 	},
 	{
@@ -1272,7 +1272,7 @@ var mutants = []mutant{
 	},
 	{
 		"erase a contradicted history and report no loss",
-		[]edit{{"raft/replica/group.go", "g.historian.noteFork(g.verifier.answer(from.name))", ""}},
+		[]edit{{"raft/replica/group.go", "g.historian.noteFork(g.verifier.answer(from.Name))", ""}},
 		catcher{"internal/core/raft/replica", "TestAReplicaWhoseCommittedEntryIsContradictedNotesTheFork"},
 	},
 	{
@@ -1347,7 +1347,7 @@ var mutants = []mutant{
 	},
 	{
 		"follow a leader whose entries do not arrive",
-		[]edit{{"raft/replica/rollcall.go", "p.clogged = true", "p.clogged = false"}},
+		[]edit{{"raft/replica/peers/peer.go", "p.clogged = true", "p.clogged = false"}},
 		catcher{"test/stories/moves", "TestALeaderWhoseEntriesDoNotArriveIsReplaced"},
 	},
 	{

@@ -81,7 +81,7 @@ func (vf *verifier) shouldLinger() bool {
 
 // Hurry says that an operator has told the region to go on alone, so that its replicas must not linger. It vouches for no disk.
 func (h *Host) Hurry() {
-	silent := func(name string) bool { p := h.peers[raftID(name)]; return p == nil || !p.heard }
+	silent := func(name string) bool { p := h.peers[raftID(name)]; return p == nil || !p.Heard() }
 	h.hurriedUntil = h.now + vouchLasts
 	for _, g := range h.sorted {
 		g.verifier.nextPoll, g.verifier.hurried = 0, slices.ContainsFunc(without(g.membership().GetVoters(), h.name), silent)
@@ -153,7 +153,7 @@ func (vf *verifier) canSpare(node string, voters []string) bool {
 // the voter that it takes for silent.
 func (h *Host) justHeard(node string) bool {
 	p := h.peers[raftID(node)]
-	return p != nil && p.up() && h.now-p.changedAt < latecomersWait
+	return p != nil && p.Up() && p.Unchanged() < latecomersWait
 }
 
 // quorumOf returns those of the nodes that have answered, this one included, and whether they are

@@ -623,7 +623,9 @@ func TestAStandingWordSparesNoVoterAsAnotherIsFirstHeard(t *testing.T) {
 		Echo: vf.nonce, RecoveryGeneration: vf.log.head.RecoveryGeneration, PresumedIntact: true,
 	}
 	for heardFor, want := range map[ticks]bool{latecomersWait - 1: false, latecomersWait: true} {
-		a.host.peers[raftID("b")].changedAt = a.host.now - heardFor
+		a.host.hear(c.node("b").m.Self(), &replicapb.NodeHeartbeat{Farewell: true})
+		a.host.hearFrom(c.node("b"))
+		a.host.now += heardFor
 		if spared := vf.canSpare("c", []string{"a", "b", "c"}); spared != want {
 			t.Errorf("b has been heard for %d ticks, and that c is spared is %v", heardFor, spared)
 		}

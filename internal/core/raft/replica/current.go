@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sync/atomic"
 
+	"tidewell.dev/homeport/internal/core/raft/replica/peers"
 	"tidewell.dev/homeport/internal/core/raft/replica/replicapb"
 	"tidewell.dev/homeport/internal/limits"
 	"tidewell.dev/homeport/internal/machine"
@@ -62,7 +63,7 @@ func (g *Group) Current(now machine.Instant) bool { return int64(now) < g.prover
 
 // Isolated reports whether this node has heard no other that the group is placed on for longer than a busy node is ever silent.
 // One that is really cut off stays current for longer than that, so nobody waits for the verdict.
-func (g *Group) Isolated() bool { return g.aloneFor(longestHiccup) }
+func (g *Group) Isolated() bool { return g.aloneFor(peers.LongestHiccup) }
 
 // Alone reports whether this node hears none of them just now.
 func (g *Group) Alone() bool { return g.aloneFor(0) }
@@ -70,7 +71,7 @@ func (g *Group) Alone() bool { return g.aloneFor(0) }
 func (g *Group) aloneFor(d ticks) bool {
 	return !slices.ContainsFunc(g.placement, func(node string) bool {
 		p := g.host.peers[raftID(node)]
-		return p != nil && (p.heard || p.lastHeard != 0 && g.host.now-p.lastHeard <= d)
+		return p != nil && (p.Heard() || p.SpokeWithin(d))
 	})
 }
 
@@ -157,10 +158,10 @@ func (pv *prover) standing() *replicapb.Standing {
 
 func (h *Host) standingsFor(p *peer) (list []*replicapb.Standing) {
 	for _, g := range h.sorted {
-		if _, member := changeFor(g.membership(), p.name); member {
+		if _, member := changeFor(g.membership(), p.Name); member {
 			if s := g.prover.standing(); s != nil {
-				s.Missing = g.prover.missingVoters(p.name)
-				g.checker.tellThirdRelease(s, p.name)
+				s.Missing = g.prover.missingVoters(p.Name)
+				g.checker.tellThirdRelease(s, p.Name)
 				list = append(list, s)
 			}
 		}

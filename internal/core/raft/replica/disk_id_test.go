@@ -5,9 +5,22 @@ import (
 	"testing"
 	"time"
 
+	"tidewell.dev/homeport/internal/codec"
 	"tidewell.dev/homeport/internal/core/raft/replica/replicapb"
 	"tidewell.dev/homeport/internal/machine"
 )
+
+func (h *Host) hear(from machine.Sender, heartbeat *replicapb.NodeHeartbeat) {
+	heartbeat.Wanted = true
+	h.peerSet.Receive(from, codec.Encode(heartbeat))
+}
+
+// hearFrom has a host hear a heartbeat in which another node says that it hears this one.
+func (h *Host) hearFrom(other *node) {
+	h.hear(other.m.Self(), &replicapb.NodeHeartbeat{
+		Hears: h.m.Self().BootID, Disk: other.host.peerSet.Disk(other.name), PeerDisks: []*replicapb.Disk{h.peerSet.Disk(h.name)},
+	})
+}
 
 // A process ends if it is told that another runs under its name. A node that has just woken cannot know that (bug 396).
 func TestOnlyANodeThatHasJustBeenHeardHasTakenAnothersPlace(t *testing.T) {
@@ -22,7 +35,7 @@ func TestOnlyANodeThatHasJustBeenHeardHasTakenAnothersPlace(t *testing.T) {
 		c.Sent = func(_ machine.Sender, _ machine.Peer, _ machine.Topic, body []byte) { _ = refusal.UnmarshalVT(body) }
 		another := c.node("c").m.Self()
 		another.BootID++
-		b.host.peer("c").admits(another, &replicapb.NodeHeartbeat{Disk: &replicapb.Disk{Generation: 1, Name: 1}})
+		b.host.hear(another, &replicapb.NodeHeartbeat{Disk: &replicapb.Disk{Generation: 1, Name: 1}})
 		if heard := slices.ContainsFunc(refusal.PeerDisks, (*replicapb.Disk).GetHeard); !refusal.Refusal || heard != want {
 			t.Errorf("after a pause of %v it answers %v", pause, &refusal)
 		}
@@ -40,7 +53,7 @@ func TestWhatARunningNodesNamesakeSaysOfDisksIsNotBelieved(t *testing.T) {
 	generation := b.DiskGeneration("a")
 	tellOfALaterDisk := func(from machine.Sender, own *replicapb.Disk) {
 		later := &replicapb.Disk{Node: "a", Generation: generation + 1, Name: 1}
-		b.peer("c").admits(from, &replicapb.NodeHeartbeat{Disk: own, PeerDisks: []*replicapb.Disk{later}})
+		b.hear(from, &replicapb.NodeHeartbeat{Disk: own, PeerDisks: []*replicapb.Disk{later}})
 	}
 
 	for range 100 {
@@ -50,7 +63,7 @@ func TestWhatARunningNodesNamesakeSaysOfDisksIsNotBelieved(t *testing.T) {
 		}
 		c.Run(100 * time.Millisecond)
 	}
-	tellOfALaterDisk(original.m.Self(), original.host.disks.describe("c"))
+	tellOfALaterDisk(original.m.Self(), original.host.peerSet.Disk("c"))
 	if b.DiskGeneration("a") != generation+1 {
 		t.Error("b does not believe the same of c itself")
 	}

@@ -104,7 +104,7 @@ func (ck *checker) followLeader() {
 		ck.needed = false
 		return
 	}
-	leader, _ := ck.prover.standingOf(ck.leader.name)
+	leader, _ := ck.prover.standingOf(ck.leader.Name)
 	ck.needed = leader.GetWantsComparison() && ck.partIn(leader) == nil
 	if theirs := ck.partIn(leader); theirs.GetKeys() != 0 && ck.compared.Keys != 0 {
 		ck.keysDiffer = theirs.Keys != ck.compared.Keys

@@ -24,8 +24,8 @@
 //
 // # Time
 //
-// Raft's own timers never run. Each pair of nodes that shares a group exchanges heartbeats (peer.go),
-// and elections follow from their absence (silence.go, election.go). A group is looked after, once a
+// Raft's own timers never run. Each pair of nodes that shares a group exchanges heartbeats (package peers),
+// and elections follow from their absence (election.go). A group is looked after, once a
 // tick, only while it has something left to do (lead.go); an idle one costs nothing. One policy says which replica
 // should lead (package succession): the one with the smallest handicap, and among equals the first of the placement.
 // Whether the node itself is fit to lead is for package health to say (health.go).
@@ -57,7 +57,7 @@
 //   - The loop waits for no disk and no worker. A group whose state machine is busy is held instead (busy.go).
 //   - Only committed entries are applied, and a state and its applied index change together.
 //   - A message is meant for one boot of a process. No other boot acts on it.
-//   - A node is heard only on the latest disk that has run under its name (disk_id.go).
+//   - A node is heard only on the latest disk that has run under its name (package peers).
 //   - A learner's replica comes whole from the present leader, so it holds no rival history.
 //   - A replica takes only committed entries until it knows that it is a voter (membership_change.go).
 //   - A group has at most one voter more than its placement, and changes by one member at a time.

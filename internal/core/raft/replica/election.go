@@ -44,7 +44,7 @@ func (el *elector) changeRole(newTerm bool) {
 		el.replicator.beginLeadership()
 		el.campaigns = 0
 	case el.leader != nil:
-		el.host.want(el.leader.name)
+		el.host.want(el.leader.Name)
 		el.campaigns = 0
 	case newTerm:
 		wait := electionTime << min(el.campaigns, 4)
@@ -76,7 +76,7 @@ func (el *elector) awaitElection(wait ticks) {
 	h := el.host
 	var candidates []succession.Candidate
 	for _, node := range union(el.placement, el.membership().GetVoters()) {
-		if p := h.peers[raftID(node)]; p != nil && p.up() {
+		if p := h.peers[raftID(node)]; p != nil && p.Up() {
 			candidates = append(candidates, el.candidateOn(p))
 		} else if node == h.name {
 			candidates = append(candidates, succession.Candidate{Name: node, Handicap: el.ownHandicap()})

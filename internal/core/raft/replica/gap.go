@@ -71,7 +71,7 @@ func (lm *logMender) fillGap() {
 	s := &lm.gapSearch
 	f := lm.log.fragments[0]
 	others := without(lm.gapDonors(), s.lacking...)
-	up := slices.DeleteFunc(slices.Clone(others), func(node string) bool { return !h.want(node).up() })
+	up := slices.DeleteFunc(slices.Clone(others), func(node string) bool { return !h.want(node).Up() })
 	switch {
 	case s.busy:
 	case len(up) > 0:
@@ -84,7 +84,7 @@ func (lm *logMender) fillGap() {
 		}
 		request.TailIndex, request.Tail = tailOf(f)
 		request.TermBefore, request.TailTermBefore = f.TermBefore, f.TermFollowedBy(request.TailIndex)
-		h.gaps.Ask(h.peer(node).address, request, h.m.Now().Add(repairWait), func(reply *replicapb.GapReply) {
+		h.gaps.Ask(h.peer(node).Address(), request, h.m.Now().Add(repairWait), func(reply *replicapb.GapReply) {
 			s.busy = false
 			if reply != nil && !h.closed && !lm.eraser.erasing {
 				lm.receiveGap(node, f, reply)

@@ -125,7 +125,7 @@ func (g *Group) receive(from *peer, e envelope) {
 	m.From, m.To = &from.id, new(raftID(g.host.name))
 	// Only a voter's suspected loss concerns the group. A replica from a history that the group has lost may ask
 	// for votes in a far later term, and since the leader never writes to it, nothing would settle that.
-	if e.suspectedLoss.term != 0 && slices.Contains(g.membership().GetVoters(), from.name) {
+	if e.suspectedLoss.term != 0 && slices.Contains(g.membership().GetVoters(), from.Name) {
 		g.verifier.owe(e.suspectedLoss)
 	}
 	if (g.lead == nil || g.replicator.hearFollower(from, e)) && g.screen(from, e) {
@@ -139,7 +139,7 @@ func (g *Group) receive(from *peer, e envelope) {
 // screen applies the rules that Raft lacks, and reports whether it should see the message.
 func (g *Group) screen(from *peer, e envelope) bool {
 	m := e.message
-	if !raft.IsResponseMsg(m.GetType()) && g.historian.mayBeRival(from.name) {
+	if !raft.IsResponseMsg(m.GetType()) && g.historian.mayBeRival(from.Name) {
 		g.verifier.pollAll() // to learn whether it is one, and which history the other voters have
 		return false
 	}
@@ -160,7 +160,7 @@ func (g *Group) screen(from *peer, e envelope) bool {
 		g.elector.noteHandOver(from)
 	case raftpb.MsgApp:
 		if g.historian.contradictsCommitted(m) || g.historian.matchesFalsely(m, e.restartID, e.anchor) {
-			g.historian.noteFork(g.verifier.answer(from.name))
+			g.historian.noteFork(g.verifier.answer(from.Name))
 			g.eraser.erase("its leader has another history")
 			return false
 		}
@@ -195,7 +195,7 @@ func (g *Group) tend() bool {
 		len(g.host.unfiled[g.id]) == 0 && !g.log.head.Forked:
 		g.eraser.eraseKeysToo("it is placed elsewhere", nil)
 		return false
-	case g.leader != nil && !g.leader.up():
+	case g.leader != nil && !g.leader.Up():
 		g.elector.forgetLeader()
 	}
 	if g.leader == nil || g.verifier.unplaced() {
@@ -227,7 +227,7 @@ func (g *Group) established() bool {
 func (g *Group) publish() {
 	s := Status{Ready: g.ready(), RaftTerm: g.term()}
 	if g.leader != nil {
-		s.Leader = g.leader.name
+		s.Leader = g.leader.Name
 	} else if g.lead != nil {
 		s.Leader = g.host.name
 		s.Leading = g.established() && !g.checker.unbacked

@@ -47,7 +47,7 @@ func (h *Host) reviewFitness() {
 func (h *Host) handicapsFor(p *peer) (list []*replicapb.Handicap) {
 	for _, g := range h.sorted {
 		if own := g.elector.fitness.handicap; (own != succession.Handicap{} || g.elector.fitness.lagging) &&
-			slices.Contains(g.placement, p.name) {
+			slices.Contains(g.placement, p.Name) {
 			declared := &replicapb.Handicap{
 				Group: uint32(g.id), DiskFull: own.DiskFull, NearlyFull: own.NearlyFull, LinkFaults: own.LinkFaults,
 				Slow: own.Slow, Lagging: g.elector.fitness.lagging,
@@ -75,7 +75,7 @@ func (el *elector) ownHandicap() succession.Handicap {
 func (el *elector) candidateOn(p *peer) succession.Candidate {
 	declared := p.handicaps[el.id]
 	return succession.Candidate{
-		Name: p.name, First: slices.Index(el.placement, p.name) == 0, Lagging: declared.GetLagging(),
+		Name: p.Name, First: slices.Index(el.placement, p.Name) == 0, Lagging: declared.GetLagging(),
 		Handicap: succession.Handicap{
 			Unable: p.stalled, DiskFull: declared.GetDiskFull(), NearlyFull: declared.GetNearlyFull(),
 			LinkFaults: declared.GetLinkFaults(), Slow: declared.GetSlow(),
@@ -86,7 +86,7 @@ func (el *elector) candidateOn(p *peer) succession.Candidate {
 // placedVoters lists the other voters that are placed and up, in the placement's order.
 func (el *elector) placedVoters() (peers []*peer) {
 	for _, node := range el.placement {
-		if p := el.host.peers[raftID(node)]; p != nil && p.up() && slices.Contains(el.membership().GetVoters(), node) {
+		if p := el.host.peers[raftID(node)]; p != nil && p.Up() && slices.Contains(el.membership().GetVoters(), node) {
 			peers = append(peers, p)
 		}
 	}
@@ -95,7 +95,7 @@ func (el *elector) placedVoters() (peers []*peer) {
 
 // replaceable reports whether a follower could lead at once.
 func (el *elector) replaceable() bool {
-	return slices.ContainsFunc(el.placedVoters(), func(p *peer) bool { return !p.stalled && el.replicator.caughtUp(p.name) })
+	return slices.ContainsFunc(el.placedVoters(), func(p *peer) bool { return !p.stalled && el.replicator.caughtUp(p.Name) })
 }
 
 // standingClaim is a follower's claim, and when it began.
@@ -112,13 +112,13 @@ func (el *elector) reviewClaims(own succession.Handicap) (claimants []succession
 	for _, p := range el.placedVoters() {
 		c := el.candidateOn(p)
 		if why := c.ClaimAgainst(own); why != succession.NoClaim {
-			standing := before[p.name]
+			standing := before[p.Name]
 			if standing.claim != why {
 				standing = standingClaim{why, now}
 			}
-			l.claims[p.name] = standing
+			l.claims[p.Name] = standing
 			c.ClaimedFor = now.Sub(standing.since)
-			c.CaughtUp = el.replicator.caughtUp(p.name)
+			c.CaughtUp = el.replicator.caughtUp(p.Name)
 			claimants = append(claimants, c)
 		}
 	}

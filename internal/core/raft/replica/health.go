@@ -37,7 +37,7 @@ func (h *Host) watchHealth() {
 		}
 	}
 	for _, p := range h.peerList {
-		if p.heard {
+		if p.Heard() {
 			sample.Paths = append(sample.Paths, &p.path)
 		}
 	}
@@ -95,7 +95,7 @@ func (pv *prover) lag(now machine.Instant, setBack bool) (lag time.Duration, cou
 func (pv *prover) missesLeader() bool {
 	return pv.leader == nil && pv.lead == nil && slices.ContainsFunc(pv.placement, func(node string) bool {
 		p := pv.host.peers[raftID(node)]
-		return node != pv.host.name && (p == nil || !p.heard)
+		return node != pv.host.name && (p == nil || !p.Heard())
 	})
 }
 
@@ -111,12 +111,12 @@ func (h *Host) situation() health.Situation {
 		s.Empty = s.Empty && g.verifier.unplaced()
 		for _, node := range g.placement {
 			p := h.peers[raftID(node)]
-			if p == nil || !p.justHeard() || slices.Contains(met, p) || !slices.Contains(g.membership().GetVoters(), node) {
+			if p == nil || !p.JustHeard() || slices.Contains(met, p) || !slices.Contains(g.membership().GetVoters(), node) {
 				continue
 			}
 			met = append(met, p)
 			c := g.elector.candidateOn(p)
-			s.Peers = append(s.Peers, health.Peer{Report: p.report, CouldLead: p.up() && !c.Unable && !c.Slow})
+			s.Peers = append(s.Peers, health.Peer{Report: p.report, CouldLead: p.Up() && !c.Unable && !c.Slow})
 		}
 	}
 	return s
@@ -128,7 +128,7 @@ func (p *peer) tellHealth(heartbeat *replicapb.NodeHeartbeat) {
 	if p.host.Level() < release.Rolling {
 		return
 	}
-	heartbeat.Waits = &replicapb.Waits{EchoHeldNs: int64(p.host.m.Now().Sub(p.calendar.at)), Cores: float32(report.Cores)}
+	heartbeat.Waits = &replicapb.Waits{EchoHeldNs: int64(p.host.m.Now().Sub(p.HeartbeatAt())), Cores: float32(report.Cores)}
 	for _, w := range report.Waits {
 		heartbeat.Waits.ShortestUs = append(heartbeat.Waits.ShortestUs, uint64(w.Shortest.Microseconds()))
 		heartbeat.Waits.LongestUs = append(heartbeat.Waits.LongestUs, uint64(w.Longest.Microseconds()))

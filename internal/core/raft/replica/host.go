@@ -12,6 +12,7 @@ import (
 	"tidewell.dev/homeport/internal/core/call"
 	"tidewell.dev/homeport/internal/core/health"
 	"tidewell.dev/homeport/internal/core/raft/replica/folder"
+	"tidewell.dev/homeport/internal/core/raft/replica/peers"
 	"tidewell.dev/homeport/internal/core/raft/replica/replicapb"
 	"tidewell.dev/homeport/internal/core/raft/wal"
 	"tidewell.dev/homeport/internal/core/storage"
@@ -93,7 +94,6 @@ type Host struct {
 	logs       *wal.Log
 	syncer     syncer
 	watermark  watermark
-	disks      diskRecords
 	commitTime time.Duration
 	rounds     *machine.Throttle
 	proposing  []*Group // in the next round
@@ -118,12 +118,15 @@ type Host struct {
 	turnDue       bool
 	applying      time.Duration
 
-	peers     map[uint64]*peer // by Raft ID
-	peerList  []*peer
-	rollCalls *call.Line[replicapb.RollCall, replicapb.RollAnswer, *replicapb.RollCall, *replicapb.RollAnswer]
-	repairs   *call.Line[replicapb.RepairRequest, replicapb.RepairReply, *replicapb.RepairRequest, *replicapb.RepairReply]
-	gaps      *call.Line[replicapb.GapRequest, replicapb.GapReply, *replicapb.GapRequest, *replicapb.GapReply]
-	repaired  uint64
+	peerSet *peers.Set
+	// mutedUntil is the sync which records that this node's disk was outdated. See disk_id.go.
+	mutedUntil uint64
+	peers      map[uint64]*peer // by Raft ID
+	peerList   []*peer
+	rollCalls  *call.Line[replicapb.RollCall, replicapb.RollAnswer, *replicapb.RollCall, *replicapb.RollAnswer]
+	repairs    *call.Line[replicapb.RepairRequest, replicapb.RepairReply, *replicapb.RepairRequest, *replicapb.RepairReply]
+	gaps       *call.Line[replicapb.GapRequest, replicapb.GapReply, *replicapb.GapRequest, *replicapb.GapReply]
+	repaired   uint64
 
 	unfiled      map[GroupID][]string // the files of writes that were set aside, oldest first
 	lastUnfiled  atomic.Uint64
@@ -161,19 +164,19 @@ type Host struct {
 	resigned bool
 }
 
-// ticks is time as the loop has lived it. It stands still while the process is paused or starved,
-// so that a node never blames its own absence on its peers.
-type ticks int64
+// ticks is time as the loop has lived it.
+type ticks = peers.Ticks
 
 const (
 	tick   = limits.RaftTick
-	second = ticks(time.Second / tick)
+	second = peers.Second
 )
 
 // Open opens the data folder and every replica in it.
 func Open(m machine.Machine, c Config) (*Host, error) {
 	h := &Host{m: m, config: c, name: m.Self().Name, groups: map[GroupID]*Group{}, peers: map[uint64]*peer{}, now: 1}
 	h.syncer = syncer{host: h, open: 1}
+	h.peerSet = h.newPeerSet()
 	h.leftAt = map[GroupID]uint32{}
 	h.rounds = machine.NewThrottle(m, shortestRound, h.round)
 	h.pressure.Store(&Pressure{})
@@ -190,7 +193,7 @@ func Open(m machine.Machine, c Config) (*Host, error) {
 
 	m.Handle(machine.TopicRaft, h.unlessClosed(h.receiveBatch))
 	m.Handle(machine.TopicLeaseRaft, h.unlessClosed(h.receiveBatch))
-	m.Handle(machine.TopicHeartbeat, h.unlessClosed(h.receiveNodeHeartbeat))
+	m.Handle(machine.TopicHeartbeat, h.unlessClosed(h.peerSet.Receive))
 	m.Handle(machine.TopicSnapshot, h.unlessClosed(h.receiveTransfer))
 	h.rollCalls = call.NewLine(m, machine.TopicRollCall, h.answerRoll)
 	h.repairs = call.NewLine(m, machine.TopicRepair, h.answerRepair)
@@ -299,7 +302,7 @@ func (h *Host) Close() error {
 
 	for _, p := range h.peerList {
 		p.flush()
-		p.heartbeat()
+		p.Heartbeat()
 	}
 	for len(h.sending) > 0 {
 		h.endTransfer(h.sending[0])
@@ -322,7 +325,7 @@ func (h *Host) tick() {
 	h.watchScans()
 	h.newlyUnfiled.run()
 	h.saveLargest()
-	h.tendDiskRecords()
+	h.tendDiskID()
 	h.armWatermark()
 	for _, g := range h.sorted {
 		g.repairer.tendRepair()

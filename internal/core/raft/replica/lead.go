@@ -147,7 +147,7 @@ func (rep *replicator) unseeded(node string) bool {
 func (rep *replicator) hearFollower(from *peer, e envelope) bool {
 	switch m := e.message; m.GetType() {
 	case raftpb.MsgAppResp, raftpb.MsgHeartbeatResp:
-		if rep.unseeded(from.name) {
+		if rep.unseeded(from.Name) {
 			return false
 		}
 		if m.GetTerm() != rep.term() {
@@ -157,25 +157,25 @@ func (rep *replicator) hearFollower(from *peer, e envelope) bool {
 			rep.verifier.ask(from) // it erases itself on a report that echoes its nonce, which its answer will give
 			return false
 		}
-		if m.GetReject() && m.GetRejectHint() < rep.progress(from.name).Match {
-			rep.resetProgress(from.name)
+		if m.GetReject() && m.GetRejectHint() < rep.progress(from.Name).Match {
+			rep.resetProgress(from.Name)
 		}
-		f := rep.follower(from.name)
+		f := rep.follower(from.Name)
 		f.commit = m.GetCommit()
 		f.sound = e.sound
 		f.wantsSnapshot = e.wantsSnapshot
 		return m.GetIndex() <= rep.log.last().index
 	case raftpb.MsgPreVote:
-		rep.remind(from.name)
+		rep.remind(from.Name)
 	}
 	return true
 }
 
 func (rep *replicator) hearReport(from *peer, r *replicapb.Report) {
-	if f := rep.follower(from.name); r.Suspect && (f.commit != 0 || f.seeded) {
-		rep.resetFollower(from.name)
+	if f := rep.follower(from.Name); r.Suspect && (f.commit != 0 || f.seeded) {
+		rep.resetFollower(from.Name)
 	}
-	rep.remind(from.name)
+	rep.remind(from.Name)
 }
 
 // remind sees to it that a replica that knows no leader gets a heartbeat.
@@ -185,11 +185,11 @@ func (rep *replicator) remind(node string) {
 }
 
 func (rep *replicator) followerChanged(p *peer) {
-	if !p.up() {
+	if !p.Up() {
 		rep.node.ReportUnreachable(p.id)
-		rep.snapshotter.abortOutgoing(rep.follower(p.name))
+		rep.snapshotter.abortOutgoing(rep.follower(p.Name))
 	}
-	rep.remind(p.name)
+	rep.remind(p.Name)
 }
 
 // resetFollower forgets all that a replica has said, since it may have forgotten it too.

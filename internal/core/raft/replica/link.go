@@ -40,12 +40,12 @@ type link struct {
 }
 
 func (p *peer) send(e envelope) {
-	if !p.heard {
+	if !p.Heard() {
 		return
 	}
 	if e.group == DirectoryGroup {
 		// Each renewal of the lease needs a quorum of the directory, so its messages never queue behind shards' entries.
-		p.host.m.Send(p.address, machine.TopicLeaseRaft, appendEnvelope(binary.BigEndian.AppendUint64(nil, p.bootID), e))
+		p.host.m.Send(p.Address(), machine.TopicLeaseRaft, appendEnvelope(binary.BigEndian.AppendUint64(nil, p.BootID()), e))
 		return
 	}
 	earlier := p.takeNews(e.group)
@@ -65,7 +65,7 @@ func (p *peer) send(e envelope) {
 
 func (p *peer) add(e envelope) {
 	if len(p.batch) == 0 {
-		p.batch = binary.BigEndian.AppendUint64(p.batch, p.bootID)
+		p.batch = binary.BigEndian.AppendUint64(p.batch, p.BootID())
 	}
 	p.batch = appendEnvelope(p.batch, e)
 }
@@ -119,7 +119,7 @@ func (p *peer) flush() {
 	clear(p.newsOf)
 	p.news = p.news[:0]
 	if len(p.batch) > 0 {
-		p.host.m.SendCopy(p.address, machine.TopicRaft, p.batch)
+		p.host.m.SendCopy(p.Address(), machine.TopicRaft, p.batch)
 		p.batch = emptied(p.batch)
 	}
 }
@@ -127,10 +127,10 @@ func (p *peer) flush() {
 func (h *Host) receiveBatch(from machine.Sender, body []byte) {
 	d := codec.Decoder{Rest: body}
 	p := h.peers[raftID(from.Name)]
-	if p == nil || p.bootID != from.BootID || !p.admitsUs || d.Fixed() != h.m.Self().BootID {
+	if p == nil || !p.Sent(from) || d.Fixed() != h.m.Self().BootID {
 		return
 	}
-	p.hear()
+	p.NoteMessage()
 	var message raftpb.Message
 	for len(d.Rest) > 0 {
 		e := decodeEnvelope(&d, &message)

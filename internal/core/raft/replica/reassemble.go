@@ -272,7 +272,7 @@ func (rr *repairer) askForPiece(node string, piece *replicapb.PieceRequest, take
 	if node == h.name {
 		rr.answerPiece(piece, answered)
 	} else {
-		h.repairs.Ask(h.peer(node).address, &replicapb.RepairRequest{Group: uint32(rr.id), Piece: piece},
+		h.repairs.Ask(h.peer(node).Address(), &replicapb.RepairRequest{Group: uint32(rr.id), Piece: piece},
 			h.m.Now().Add(repairWait), answered)
 	}
 }

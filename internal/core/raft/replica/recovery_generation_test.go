@@ -131,8 +131,10 @@ func TestALeftOutReplicaStaysOutWhileTheHeirsAreAtWork(t *testing.T) {
 	// b's slow disk has kept a from hearing it. Nor may a do anything once both have said that they are at work.
 	g := a.lists[0].group
 	for _, heir := range []*node{b, third} {
-		p := a.host.peer(heir.name)
-		p.heard, p.hearsUs, g.verifier.reports[heir.name] = true, true, &replicapb.Report{Echo: g.verifier.nonce}
+		if a.host.hearFrom(heir); !a.host.Up(heir.name) {
+			t.Fatalf("a does not hear %s", heir.name)
+		}
+		g.verifier.reports[heir.name] = &replicapb.Report{Echo: g.verifier.nonce}
 	}
 	if g.historian.judgeLeftOut(); g.verifier.leftOutOf == nil || g.eraser.erasing {
 		t.Fatalf("a did not wait for heirs that are at work\n%s", c)

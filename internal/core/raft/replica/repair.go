@@ -272,11 +272,11 @@ func (round *repairRound) ask() {
 	}
 	var to machine.Peer
 	var node string
-	switch round.local = slices.DeleteFunc(round.local, func(node string) bool { return !h.want(node).up() }); {
+	switch round.local = slices.DeleteFunc(round.local, func(node string) bool { return !h.want(node).Up() }); {
 	case len(round.local) > 0 && (len(missing) > 0 || !round.searching):
 		// each is asked, if only whether its snapshot would help
 		node, round.local = round.local[0], round.local[1:]
-		to = h.peer(node).address
+		to = h.peer(node).Address()
 	case len(round.remote) > 0 && len(missing) > 0:
 		to, round.remote = round.remote[0], round.remote[1:]
 	case len(missing) > 0 && !round.searching:

@@ -36,9 +36,9 @@ func (vf *verifier) sendReport(to *peer, ask bool) {
 		return // it does not know yet how long its log is
 	}
 	r := vf.report()
-	r.Ask, r.Echo = ask, vf.reports[to.name].GetNonce()
-	if r.Leading && !isMember(r.Membership, to.name) {
-		r.Holdings, r.MayBeReplaced = vf.eraser.holdings(), !vf.historian.ledSinceFork(to.name)
+	r.Ask, r.Echo = ask, vf.reports[to.Name].GetNonce()
+	if r.Leading && !isMember(r.Membership, to.Name) {
+		r.Holdings, r.MayBeReplaced = vf.eraser.holdings(), !vf.historian.ledSinceFork(to.Name)
 		r.VoterUninformed = vf.memberKeeper.voterUninformed()
 	}
 	vf.pipeline.acked = position{} // the receiver may start counting afresh
@@ -98,9 +98,9 @@ func (h *Host) reportNoReplica(to *peer, question envelope) {
 
 func (vf *verifier) receiveReport(from *peer, r *replicapb.Report) {
 	vf.historian.followRecoveryGeneration(r.RecoveryGeneration)
-	known := vf.reports[from.name]
+	known := vf.reports[from.Name]
 	if r.Echo == vf.nonce || known.GetEcho() != vf.nonce || known.GetNonce() != r.Nonce {
-		vf.reports[from.name] = r
+		vf.reports[from.Name] = r
 	}
 	if r.Ask {
 		vf.sendReport(from, !vf.compared && r.Echo != vf.nonce)
@@ -108,10 +108,10 @@ func (vf *verifier) receiveReport(from *peer, r *replicapb.Report) {
 	switch {
 	case vf.lead != nil:
 		vf.replicator.hearReport(from, r)
-		vf.historian.hearOfFork(from.name, r)
+		vf.historian.hearOfFork(from.Name, r)
 	case r.Leading && r.Echo == vf.nonce && r.RecoveryGeneration.GetNumber() == vf.recoveryGeneration():
 		vf.hearLeader(from, r)
-	case from == vf.leader && (r.Suspect || !r.Elected && r.Term >= vf.term() || vf.historian.mayBeRival(from.name)):
+	case from == vf.leader && (r.Suspect || !r.Elected && r.Term >= vf.term() || vf.historian.mayBeRival(from.Name)):
 		vf.elector.forgetLeader()
 	}
 	if !vf.eraser.erasing {
@@ -124,10 +124,10 @@ func (vf *verifier) receiveReport(from *peer, r *replicapb.Report) {
 func (vf *verifier) hearLeader(from *peer, r *replicapb.Report) {
 	switch {
 	case isMember(r.Membership, vf.host.name):
-		if vf.compared && vf.historian.givesWayTo(from.name, r) {
+		if vf.compared && vf.historian.givesWayTo(from.Name, r) {
 			vf.historian.noteFork(r)
 			vf.eraser.erase("its leader has another history")
-		} else if from == vf.leader && vf.historian.mayBeRival(from.name) {
+		} else if from == vf.leader && vf.historian.mayBeRival(from.Name) {
 			// It was elected by copies of the other voters. While this one believed in it, those could elect nobody.
 			vf.elector.forgetLeader()
 		}
@@ -139,7 +139,7 @@ func (vf *verifier) hearLeader(from *peer, r *replicapb.Report) {
 		vf.historian.noteFork(r)
 		vf.eraser.eraseOutdated("the group has restarted since this disk was part of it")
 	case vf.unplaced() && vf.historian.forkIsListed(r) &&
-		vf.eraser.hasSetAside(r.Holdings) && vf.logMender.rescued(from.name) && !r.Damaged && !r.VoterUninformed:
+		vf.eraser.hasSetAside(r.Holdings) && vf.logMender.rescued(from.Name) && !r.Damaged && !r.VoterUninformed:
 		vf.eraser.eraseKeysToo("it has moved away", r.Holdings)
 	case vf.compared && r.Term >= vf.term() && r.Membership.GetIndex() >= vf.membership().GetIndex():
 		// It gets no more entries, so it must stop answering. If it is wanted again it will be sent whole.

@@ -207,7 +207,7 @@ func (lm *logMender) handOver(leader string, writes []*replicapb.GivenUp, answer
 	if h := lm.host; leader == h.name {
 		lm.answerRescue(writes, answered)
 	} else {
-		h.gaps.Ask(h.want(leader).address, &replicapb.GapRequest{Group: uint32(lm.id), GivenUp: writes},
+		h.gaps.Ask(h.want(leader).Address(), &replicapb.GapRequest{Group: uint32(lm.id), GivenUp: writes},
 			h.m.Now().Add(rescueWait), answered)
 	}
 }

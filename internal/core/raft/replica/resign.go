@@ -7,7 +7,7 @@ import "slices"
 func (h *Host) Resign() {
 	h.resigned = true
 	for _, p := range h.peerList {
-		p.heartbeat()
+		p.Heartbeat()
 	}
 	for _, g := range h.sorted {
 		if g.lead != nil {

@@ -68,7 +68,7 @@ func (cp *checkpointer) neededBy(node string) (segment uint32, needed bool) {
 		cp.lead.reached[node] = match
 	}
 	reached, p := cp.lead.reached[node], cp.host.peers[raftID(node)]
-	if p == nil || !p.up() && cp.host.now-p.changedAt > awaitedFor || reached < cp.log.head.BaseIndex ||
+	if p == nil || !p.Up() && p.Unchanged() > awaitedFor || reached < cp.log.head.BaseIndex ||
 		reached >= cp.log.last().index {
 		return 0, false
 	}

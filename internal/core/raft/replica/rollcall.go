@@ -1,10 +1,10 @@
 package replica
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
+	"tidewell.dev/homeport/internal/core/raft/replica/peers"
 	"tidewell.dev/homeport/internal/core/raft/replica/replicapb"
 	"tidewell.dev/homeport/internal/machine"
 )
@@ -26,17 +26,14 @@ import (
 // group while it slept, and ignore all that it sends because it may be a rival (lineage.go). They are up, and follow
 // another.
 
-// cloggedAfter is how long a peer may leave roll calls unanswered. It is long, since they queue behind entries.
-const cloggedAfter = 3 * second
-
 // CallRoll asks the followers of the groups that this node leads whether they still follow it.
 func (h *Host) CallRoll() {
 	if h.closed {
 		return
 	}
 	for _, p := range h.peerList {
-		follows := func(g *Group) bool { return g.lead != nil && slices.Contains(g.membership().GetVoters(), p.name) }
-		if p.heard && p.hearsUs && (p.unansweredSince != 0 || slices.ContainsFunc(h.sorted, follows)) {
+		follows := func(g *Group) bool { return g.lead != nil && slices.Contains(g.membership().GetVoters(), p.Name) }
+		if p.InTouch() && (p.OwesAnswer() || slices.ContainsFunc(h.sorted, follows)) {
 			p.callRoll()
 		}
 	}
@@ -44,26 +41,22 @@ func (h *Host) CallRoll() {
 
 func (p *peer) callRoll() {
 	h, asked := p.host, p.host.m.Now()
-	p.unansweredSince = cmp.Or(p.unansweredSince, h.now)
-	if !p.clogged && h.now-p.unansweredSince > cloggedAfter {
-		h.m.Log().Warn("a node sends heartbeats but does not answer where entries go; treating it as down", "peer", p.name)
-		p.change(func() { p.clogged = true })
-	}
-	h.rollCalls.Ask(p.address, &replicapb.RollCall{}, asked.Add(time.Duration(cloggedAfter)*tick), func(a *replicapb.RollAnswer) {
+	p.Ask()
+	h.rollCalls.Ask(p.Address(), &replicapb.RollCall{}, asked.Add(time.Duration(peers.CloggedAfter)*tick), func(a *replicapb.RollAnswer) {
 		if a != nil && !h.closed {
-			p.change(func() { p.unansweredSince, p.clogged = 0, false })
+			p.Answered()
 			p.answeredRoll(a, asked)
 		}
 	})
 }
 
 func (h *Host) answerRoll(from machine.Sender, _ *replicapb.RollCall, answer func(*replicapb.RollAnswer)) {
-	if p := h.peers[raftID(from.Name)]; p != nil && p.bootID == from.BootID {
-		p.hear()
+	if p := h.peers[raftID(from.Name)]; p != nil && p.BootID() == from.BootID {
+		p.NoteMessage()
 	}
 	a := &replicapb.RollAnswer{}
 	for _, g := range h.sorted {
-		if g.leader != nil && g.leader.name == from.Name && g.leader.bootID == from.BootID {
+		if g.leader != nil && g.leader.Name == from.Name && g.leader.BootID() == from.BootID {
 			a.Groups, a.Terms = append(a.Groups, uint32(g.id)), append(a.Terms, g.term())
 		}
 	}
@@ -73,13 +66,13 @@ func (h *Host) answerRoll(from machine.Sender, _ *replicapb.RollCall, answer fun
 func (p *peer) answeredRoll(a *replicapb.RollAnswer, asked machine.Instant) {
 	for i := range min(len(a.Groups), len(a.Terms)) {
 		if g := p.host.groups[GroupID(a.Groups[i])]; g != nil && g.lead != nil && g.term() == a.Terms[i] {
-			f := g.replicator.follower(p.name)
+			f := g.replicator.follower(p.Name)
 			f.followedAt = max(f.followedAt, asked)
 		}
 	}
 	for _, g := range p.host.sorted {
-		if g.lead != nil && slices.Contains(g.membership().GetVoters(), p.name) {
-			f := g.replicator.follower(p.name)
+		if g.lead != nil && slices.Contains(g.membership().GetVoters(), p.Name) {
+			f := g.replicator.follower(p.Name)
 			f.askedAt = max(f.askedAt, asked)
 			if g.replicator.strays(f) {
 				g.wake()
@@ -91,7 +84,7 @@ func (p *peer) answeredRoll(a *replicapb.RollAnswer, asked machine.Instant) {
 // strays reports whether a voter has long answered roll calls without following this leader. One that is
 // being sent a snapshot is out of Raft until it has installed that, and must not cost its sender the lead.
 func (rep *replicator) strays(f *follower) bool {
-	return f.askedAt.Sub(max(f.followedAt, rep.lead.began)) > time.Duration(cloggedAfter)*tick && f.outgoing == nil &&
+	return f.askedAt.Sub(max(f.followedAt, rep.lead.began)) > time.Duration(peers.CloggedAfter)*tick && f.outgoing == nil &&
 		!f.sentWhole
 }
 

@@ -216,7 +216,7 @@ func (g *Group) Space() Space {
 	full := true
 	for _, node := range g.membership().GetVoters() {
 		p := h.peers[raftID(node)]
-		if node == h.name || p == nil || !p.up() {
+		if node == h.name || p == nil || !p.Up() {
 			continue
 		}
 		if isFull := p.handicaps[g.id].GetNearlyFull(); roomiest == nil || full && !isFull ||
@@ -230,7 +230,7 @@ func (g *Group) Space() Space {
 	left := roomiest.roomLeft()
 	left.Writes -= toBeMade
 	if full && !space.Full || full == space.Full && left.Deletes < space.Room.Deletes {
-		space.Node = roomiest.name
+		space.Node = roomiest.Name
 	}
 	space.Room = space.Room.atMost(left)
 	if full {
@@ -275,7 +275,7 @@ func (g *Group) lacksRoomFor(m *raftpb.Message) bool {
 func (g *Group) othersHaveRoom(needs int64) bool {
 	voters, able := g.membership().GetVoters(), 0
 	for _, node := range voters {
-		if p := g.host.peers[raftID(node)]; p != nil && p.up() && !p.stalled && (p.room.Inbox >= needs || p == g.leader && p.room.Inbox >= 0) {
+		if p := g.host.peers[raftID(node)]; p != nil && p.Up() && !p.stalled && (p.room.Inbox >= needs || p == g.leader && p.room.Inbox >= 0) {
 			able++
 		}
 	}

@@ -3,6 +3,8 @@ package replica
 import (
 	"testing"
 	"time"
+
+	"tidewell.dev/homeport/internal/core/raft/replica/peers"
 )
 
 // stall pauses the leader of group 0 for a while, and reports whether that cost an election.
@@ -31,7 +33,7 @@ func TestOnlyASteadyNodeIsGivenUpQuickly(t *testing.T) {
 	if !c.stall(time.Second) {
 		t.Fatal("a node that often stalls was waited for too long")
 	}
-	c.Run(time.Duration(unsteadyFor) * tick)
+	c.Run(time.Duration(peers.UnsteadyFor) * tick)
 	if !c.stall(hiccup) {
 		t.Fatal("a node that has long been steady again was waited for")
 	}

@@ -36,7 +36,7 @@ type incoming struct {
 
 func (h *Host) receiveTransfer(from machine.Sender, body []byte) {
 	t, p := &replicapb.Transfer{}, h.peers[raftID(from.Name)]
-	if t.UnmarshalVT(body) != nil || p == nil || p.bootID != from.BootID || !p.admitsUs || t.ToBootId != h.m.Self().BootID {
+	if t.UnmarshalVT(body) != nil || p == nil || !p.Sent(from) || t.ToBootId != h.m.Self().BootID {
 		return
 	}
 	switch g := h.groups[GroupID(t.Group)]; {
@@ -157,7 +157,7 @@ func (sn *snapshotter) writeChunk(in *incoming, chunk *replicapb.Chunk) {
 		case sn.incoming != in:
 			h.discard(in.builder)
 		case err != nil:
-			sn.logger().Warn("could not take a snapshot in", "from", from.name, "error", err)
+			sn.logger().Warn("could not take a snapshot in", "from", from.Name, "error", err)
 			sn.abortIncoming()
 			sn.sendReply(from, id, replicapb.Reply_REFUSED)
 		case chunk.Last:
@@ -219,7 +219,7 @@ func (sn *snapshotter) installed(in *incoming, loadErr error) {
 	}
 	sn.repairer.cameWrittenOff = in.writtenOff
 	sn.holder.loaded(loadErr)
-	sn.logger().Info("installed a snapshot", "from", in.from.name, "index", at.index)
+	sn.logger().Info("installed a snapshot", "from", in.from.Name, "index", at.index)
 	sn.memberKeeper.meetPeers()
 	if sn.verifier.compared {
 		sn.startRaft()
@@ -228,7 +228,7 @@ func (sn *snapshotter) installed(in *incoming, loadErr error) {
 }
 
 func (sn *snapshotter) tendIncoming() {
-	if in := sn.incoming; in != nil && (sn.host.now > in.deadline || !in.from.up()) {
+	if in := sn.incoming; in != nil && (sn.host.now > in.deadline || !in.from.Up()) {
 		sn.abortIncoming()
 	}
 }

@@ -71,7 +71,7 @@ func (sn *snapshotter) tendOutgoing(node string, f *follower, progress tracker.P
 		len(h.sending) >= transfersAtOnce {
 		return
 	}
-	if slices.ContainsFunc(h.sending, func(o *outgoing) bool { return o.to.name == node && o.to.transferFailed }) {
+	if slices.ContainsFunc(h.sending, func(o *outgoing) bool { return o.to.Name == node && o.to.transferFailed }) {
 		return // A node that takes nothing must not keep the others waiting.
 	}
 	o := &outgoing{id: h.m.Random(), to: h.peer(node), seed: seed, next: sn.id.Prefix(), deadline: h.now + transferTimeout}
@@ -113,15 +113,15 @@ func (sn *snapshotter) offer(o *outgoing) {
 }
 
 func (p *peer) transfer(t *replicapb.Transfer) {
-	t.ToBootId = p.bootID
-	p.host.m.Send(p.address, machine.TopicSnapshot, codec.Encode(t))
+	t.ToBootId = p.BootID()
+	p.host.m.Send(p.Address(), machine.TopicSnapshot, codec.Encode(t))
 }
 
 func (sn *snapshotter) receiveReply(from *peer, id uint64, r *replicapb.Reply) {
 	if sn.lead == nil {
 		return
 	}
-	f := sn.replicator.follower(from.name)
+	f := sn.replicator.follower(from.Name)
 	o := f.outgoing
 	if o == nil || o.id != id || o.view == nil || o.reading {
 		return
@@ -129,7 +129,7 @@ func (sn *snapshotter) receiveReply(from *peer, id uint64, r *replicapb.Reply) {
 	switch {
 	case r.Verdict == replicapb.Reply_MORE && o.next != nil:
 		sn.host.noteChunkTaken(o)
-		o.deadline, sn.lead.reached[from.name] = sn.host.now+transferTimeout, o.index
+		o.deadline, sn.lead.reached[from.Name] = sn.host.now+transferTimeout, o.index
 		sn.host.m.After(sn.rest(o), func() { sn.sendChunk(f, o) })
 	case r.Verdict == replicapb.Reply_DONE:
 		sn.host.noteChunkTaken(o)
@@ -137,7 +137,7 @@ func (sn *snapshotter) receiveReply(from *peer, id uint64, r *replicapb.Reply) {
 		f.seeded = f.seeded || o.seed
 		f.sentWhole = false
 		f.wantsSnapshot = false
-		sn.replicator.resetProgress(from.name)
+		sn.replicator.resetProgress(from.Name)
 	default:
 		from.transferFailed = true
 		sn.abortOutgoing(f)
@@ -159,7 +159,7 @@ func (h *Host) noteChunkTaken(o *outgoing) {
 func (h *Host) Copying() (chunks uint64, failing []string) {
 	for _, p := range h.peerList {
 		if p.transferFailed {
-			failing = append(failing, p.name)
+			failing = append(failing, p.Name)
 		}
 	}
 	return h.chunksCopied, failing

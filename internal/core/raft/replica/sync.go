@@ -55,7 +55,7 @@ func (s *syncer) hold(g *Group, m *raftpb.Message) {
 	held := heldMessage{sync: g.pipeline.wrote, group: g, node: g.node, message: m}
 	to := s.host.peers[m.GetTo()]
 	if to != nil {
-		held.bootID = to.bootID
+		held.bootID = to.BootID()
 	}
 	if g.pipeline.wrote <= s.durable {
 		held.deliver()
@@ -71,7 +71,7 @@ func (m heldMessage) deliver() {
 	}
 	if m.message.GetTo() == m.message.GetFrom() {
 		g.step(m.message)
-	} else if to := g.host.peers[m.message.GetTo()]; to != nil && to.bootID == m.bootID {
+	} else if to := g.host.peers[m.message.GetTo()]; to != nil && to.BootID() == m.bootID {
 		g.pipeline.send(m.message)
 	}
 }

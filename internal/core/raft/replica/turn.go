@@ -149,7 +149,7 @@ func (pl *pipeline) repeatsAck(m *raftpb.Message) bool {
 
 func (pl *pipeline) send(m *raftpb.Message) {
 	to := pl.host.peers[m.GetTo()]
-	if to == nil || !travels(m.GetType()) || pl.lead != nil && pl.replicator.unseeded(to.name) {
+	if to == nil || !travels(m.GetType()) || pl.lead != nil && pl.replicator.unseeded(to.Name) {
 		return
 	}
 	e := envelope{group: pl.id, recoveryGeneration: pl.recoveryGeneration(), suspectedLoss: pl.verifier.suspectedLoss, message: m}

@@ -40,7 +40,7 @@ func (g *Group) MajorityMetAt() machine.Instant {
 func (g *Group) metMajorityAt() machine.Instant {
 	var met []machine.Instant
 	for _, p := range g.votersJustHeard() {
-		met = append(met, p.metAt)
+		met = append(met, p.MetAt())
 	}
 	needed := len(g.committedVoters()) / 2
 	switch {
@@ -59,13 +59,10 @@ func (g *Group) committedVoters() []string {
 	return membership.GetVoters()
 }
 
-// justHeard goes by the clock, since no tick passes while the process is paused.
-func (p *peer) justHeard() bool { return p.heard && p.host.m.Now().Sub(p.calendar.at) < time.Second }
-
 func (g *Group) votersJustHeard() (heard []*peer) {
 	for _, name := range g.committedVoters() {
 		p := g.host.peers[raftID(name)]
-		if p != nil && p.justHeard() {
+		if p != nil && p.JustHeard() {
 			heard = append(heard, p)
 		}
 	}

@@ -135,7 +135,7 @@ func (round *repairRound) proposeVoid() {
 	}
 	for _, node := range g.repairer.fellows() {
 		if reply := round.replies[node]; proposalIDOf(reply.GetVoidable()) != g.holder.failedOn ||
-			reply.BootId != g.host.peer(node).bootID {
+			reply.BootId != g.host.peer(node).BootID() {
 			return
 		}
 	}

@@ -4,9 +4,7 @@ import (
 	"encoding/binary"
 	"slices"
 
-	"tidewell.dev/homeport/internal/core/raft/replica/folder"
 	"tidewell.dev/homeport/internal/core/raft/wal"
-	"tidewell.dev/homeport/internal/core/storage/durable"
 )
 
 // WatermarkBytes is the length of Config.Watermark.
@@ -47,10 +45,10 @@ func (h *Host) openWatermark(replicas []storedReplica) (current bool) {
 		w.memory = make([]byte, WatermarkBytes)
 	}
 	w.inherited = !w.blank()
-	h.loadDiskRecords()
-	w.name = h.ownDisk().name // a disk without one is not proved current
+	h.loadDisks()
+	w.name = h.peerSet.Disk(h.name).Name // a disk without one is not proved current
 	durableTo := binary.LittleEndian.Uint64(w.memory[diskNameBytes:])
-	reaches := h.logs.AtOpen.End.Position() >= durableTo && h.disks.saved >= binary.LittleEndian.Uint64(w.memory[revisionAt:])
+	reaches := h.logs.AtOpen.End.Position() >= durableTo && h.peerSet.SavedRevision() >= binary.LittleEndian.Uint64(w.memory[revisionAt:])
 	reaches = reaches && w.armed() && !slices.ContainsFunc(replicas, func(c storedReplica) bool { return c.shortened })
 	if reaches && h.logs.AtOpen.LastGap == 0 {
 		return true
@@ -71,9 +69,8 @@ func (h *Host) openWatermark(replicas []storedReplica) (current bool) {
 		}
 		synced()
 	}
-	h.renameDisk(h.ownDisk())
-	path := h.folder.Path(folder.DiskNameFile)
-	h.savedDiskRecords(h.disks.revision, durable.WriteFile(h.config.FS, path, h.disks.encode()))
+	h.renameDisk()
+	h.peerSet.SaveDisksWith(h.writeDisks)
 	return false
 }
 

@@ -10,7 +10,7 @@ import "tidewell.dev/homeport/internal/machine"
 //  2. Those note where the greeting came from.
 //  3. Their hints pass on what they have noted of the seats.
 //
-// An address is only a place to call. Whether the node there is heard is decided by its disk (replica/disk_id.go).
+// An address is only a place to call. Whether the node there is heard is decided by its disk (replica/peers/disks.go).
 
 // movedMember is where a member was heard, when the cluster map had another address for it.
 type movedMember struct {

@@ -30,7 +30,7 @@ const (
 	lockFile     = "LOCK"
 	identityFile = "IDENTITY"
 	ReserveFile  = "RESERVE"
-	DiskNameFile = "copies/NAME" // see replica/disk_id.go
+	DiskNameFile = "copies/NAME" // see replica/peers/disks.go
 	Store        = "copies/store"
 	Log          = "copies/log"
 )

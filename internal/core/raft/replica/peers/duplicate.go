@@ -1,4 +1,4 @@
-package replica
+package peers
 
 import (
 	"cmp"
@@ -8,7 +8,7 @@ import (
 	"tidewell.dev/homeport/internal/machine"
 )
 
-// A later disk does not take the name of a node that still runs. Records of disks spread (disk_id.go), so one peer
+// A later disk does not take the name of a node that still runs. Records of disks spread (disks.go), so one peer
 // that had merely lost touch with the node would give its name away for all. With two names gone, a group has to
 // restart. Two rules prevent that:
 //
@@ -19,62 +19,62 @@ import (
 // Both only withhold a hearing, as the loss of a message would.
 
 // mayBeDuplicate reports whether a heartbeat is to be ignored by those rules.
-func (p *peer) mayBeDuplicate(from machine.Sender, heartbeat *replicapb.NodeHeartbeat) bool {
-	h, record := p.host, p.host.disks.latest[p.name]
+func (p *Peer) mayBeDuplicate(from machine.Sender, heartbeat *replicapb.NodeHeartbeat) bool {
+	s, record := p.set, p.set.disks.latest[p.Name]
 	if diskIDOf(heartbeat.Disk) == record.diskID {
 		return false
 	}
 	if record.address == "" { // This node may be on an empty disk, and then has only its settings to go by.
-		expected, _ := h.config.Resolve(p.name)
+		expected, _ := s.config.Resolve(p.Name)
 		record.address = expected.Address
 	}
 	moved := record.address != "" && record.address != from.Address
 	if moved {
-		p.challengedAt = cmp.Or(p.challengedAt, h.now)
+		p.challengedAt = cmp.Or(p.challengedAt, s.now())
 	}
-	return heartbeat.Duplicate || moved && h.now-p.challengedAt <= longestHiccup
+	return heartbeat.Duplicate || moved && s.now()-p.challengedAt <= LongestHiccup
 }
 
 // noteHeardAt records where the peer runs. It is heard whether or not that is durable yet.
-func (p *peer) noteHeardAt(at machine.Peer) {
+func (p *Peer) noteHeardAt(at machine.Peer) {
 	p.heardAt, p.challengedAt = at, 0
-	disks := &p.host.disks
-	if record, known := disks.latest[p.name]; known && record.address != at.Address {
+	disks := &p.set.disks
+	if record, known := disks.latest[p.Name]; known && record.address != at.Address {
 		record.address = at.Address
-		disks.latest[p.name] = record
+		disks.latest[p.Name] = record
 		disks.revision++
-		p.host.saveDiskRecords()
+		p.set.SaveDisks()
 	}
 }
 
 // refuseDuplicate answers a process that has this peer's name, and runs elsewhere.
-func (p *peer) refuseDuplicate(from machine.Sender) {
-	h := p.host
-	if h.now >= h.disks.warnAt {
-		h.disks.warnAt = h.now + 60*second
-		h.m.Log().Warn("two nodes have one name; the second is not heard while the first runs", "member", p.name,
+func (p *Peer) refuseDuplicate(from machine.Sender) {
+	s := p.set
+	if s.now() >= s.disks.warnAt {
+		s.disks.warnAt = s.now() + 60*Second
+		s.m.Log().Warn("two nodes have one name; the second is not heard while the first runs", "member", p.Name,
 			"at", p.heardAt.Address, "and_at", from.Address)
 	}
-	if p.justHeard() {
-		refusal := h.refusalOf(from)
+	if p.JustHeard() {
+		refusal := s.refusalOf(from)
 		refusal.NameTaken = true
-		h.m.Send(from.Peer, machine.TopicHeartbeat, codec.Encode(refusal))
+		s.m.Send(from.Peer, machine.TopicHeartbeat, codec.Encode(refusal))
 	}
 }
 
 // askRefuserAgain keeps a duplicate told, once it looks for the peer elsewhere. It may have found the peer's own copy.
-func (p *peer) askRefuserAgain(heartbeat *replicapb.NodeHeartbeat) {
+func (p *Peer) askRefuserAgain(heartbeat *replicapb.NodeHeartbeat) {
 	if !p.heard && p.refusedFrom != (machine.Peer{}) && p.refusedFrom != p.address {
-		p.host.m.Send(p.refusedFrom, machine.TopicHeartbeat, codec.Encode(heartbeat))
+		p.set.m.Send(p.refusedFrom, machine.TopicHeartbeat, codec.Encode(heartbeat))
 	}
 }
 
-func (h *Host) refusalOf(refused machine.Sender) *replicapb.NodeHeartbeat {
+func (s *Set) refusalOf(refused machine.Sender) *replicapb.NodeHeartbeat {
 	return &replicapb.NodeHeartbeat{
-		Wanted: true, Refusal: true, Hears: refused.BootID, Disk: h.disks.describe(h.name), Duplicate: h.isDuplicate(),
+		Wanted: true, Refusal: true, Hears: refused.BootID, Disk: s.disks.describe(s.name), Duplicate: s.isDuplicate(),
 	}
 }
 
-func (h *Host) isDuplicate() bool {
-	return h.disks.nameTakenAt != 0 && h.now-h.disks.nameTakenAt < second
+func (s *Set) isDuplicate() bool {
+	return s.disks.nameTakenAt != 0 && s.now()-s.disks.nameTakenAt < Second
 }
