@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"strconv"
 	"strings"
 
 	"google.golang.org/protobuf/reflect/protoreflect"
@@ -152,6 +153,10 @@ func valueOf(field protoreflect.FieldDescriptor, zero protoreflect.Value, data [
 	case uint32:
 		return scalar[uint32](data)
 	case uint64:
+		if field.Name() == "span" {
+			span, err := strconv.ParseUint(unquote(string(data)), 16, 64)
+			return protoreflect.ValueOfUint64(span), err
+		}
 		return scalar[uint64](data)
 	case int64:
 		return scalar[int64](data)
