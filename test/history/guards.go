@@ -48,7 +48,9 @@ func (k stockKeeper) judgeGuards(ops []*pb.Op, at stockAt, changesToo bool) outc
 		case len(workOut(ops, op.Key, v.value).failed) > 0:
 			return fail
 		case !op.Check && !changesToo:
-		case k.mayNameRemade(op, v) && (!changesToo || k.mayHaveNamedDocument(op, v)):
+		case k.mayNameRemade(op, v) && changesToo && !k.mayHaveNamedDocument(op, v):
+			return fail
+		case k.mayNameRemade(op, v):
 			result = unsure
 		case !k.mayHold(op, v):
 			return fail
