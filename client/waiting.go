@@ -79,7 +79,8 @@ func (w *waitingRooms) sweep(now time.Time) {
 	w.ticks++
 	for reason, room := range w.rooms {
 		room.calls = slices.DeleteFunc(room.calls, func(k *call) bool {
-			ended := k.over() || now.Add(lastChance).After(k.expiry)
+			// By the next sweep its caller's context may have ended, which says only that no answer had come.
+			ended := k.over() || now.Add(tick+lastChance).After(k.expiry)
 			if ended {
 				expired = append(expired, k)
 			}

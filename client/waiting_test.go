@@ -32,3 +32,18 @@ func TestARoomTakesWhatItsNodeHasToSpareButEmptiesAsFastAsItFilled(t *testing.T)
 	expect(releaseWindow, 100*time.Millisecond, 1)
 	expect(overdueWindow-5, time.Second, 5)
 }
+
+func TestAWaitingCallEndsWithItsRefusalBeforeItsDeadline(t *testing.T) {
+	c := &cluster{ctx: t.Context()}
+	now := time.Now()
+	var ended Result
+	k := &call{
+		cluster: c, traits: traits{writes: true}, earlier: pb.Errorf(pb.Code_CODE_FENCED, "no lease"),
+		expiry: now.Add(tick - time.Millisecond), done: func(r Result) { ended = r },
+	}
+	rooms := &waitingRooms{rooms: map[waitReason]*waitingRoom{{}: {calls: []*call{k}}}}
+	rooms.sweep(now)
+	if ended.Err.GetCode() != pb.Code_CODE_FENCED || ended.Err.OutcomeUnknown {
+		t.Errorf("the last sweep before its deadline left it with %v", ended.Err)
+	}
+}
