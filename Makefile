@@ -58,8 +58,8 @@ quick: TOPICS ?= requests takeovers
 quick:
 	GOGC=400 go test -skip 'Random|TestFaultsDuringMoves' $(addprefix ./test/stories/,$(TOPICS)) ./internal/core/... ./test/layers ./test/mutants
 
-# Runs the seven targets below. Needs Go, and a C compiler for the race detector.
-test: generated lint core unit simulated old-logs processes
+# Runs the targets below. Needs Go, a C compiler for the race detector, Python 3.11 and Node 20.19, or later ones.
+test: generated lint sdk-lint core unit simulated old-logs processes
 
 # Fails if `make generate` would change a file.
 generated:
@@ -105,7 +105,7 @@ old-logs:
 
 # Tests on clusters of real processes, as the client's examples are too. They queue for cores among themselves: see test/harness.
 PROCESSES = ./client $$(go list ./test/... | grep -v -e /stories -e /simulation -e /test/audit -e /test/history)
-processes: prebuilt
+processes: prebuilt sdk-packages
 	go test -race -timeout 120m -skip '$(OLD_LOGS)' $(PROCESSES)
 
 # Compiles what those tests need, so that no compiler takes time from their clusters. The last is the README's build.
@@ -114,6 +114,58 @@ prebuilt:
 	go build -race -tags=selfcheck -o /dev/null ./cmd/homeport
 	go build -tags=selfcheck -o /dev/null ./cmd/homeport
 	go build -trimpath -o /dev/null ./cmd/homeport
+
+## The Python and TypeScript clients. Their tools install themselves under bin/sdk and sdk/typescript.
+.PHONY: sdk-types sdk-format sdk-lint sdk-packages
+
+VENV := $(CURDIR)/bin/sdk/venv
+NODE_TOOLS := sdk/typescript/node_modules/.package-lock.json
+
+$(VENV)/installed: sdk/python/requirements-dev.txt
+	python3 -m venv --clear $(VENV)
+	$(VENV)/bin/pip install --quiet --disable-pip-version-check --requirement $<
+	touch $@
+
+$(NODE_TOOLS): sdk/typescript/package-lock.json
+	cd sdk/typescript && npm ci --ignore-scripts --no-audit --no-fund
+
+# Regenerates both clients' types from the OpenAPI document.
+sdk-types: OUTPUT := $(CURDIR)
+sdk-types: $(VENV)/installed $(NODE_TOOLS)
+	go run ./sdk/openapi > bin/sdk/openapi.json
+	mkdir -p $(OUTPUT)/sdk/python/src/homeport $(OUTPUT)/sdk/typescript/src
+	cd sdk/python && PATH="$(VENV)/bin:$$PATH" datamodel-codegen --input ../../bin/sdk/openapi.json > ../../bin/sdk/api.py
+	node sdk/typescript/scripts/generate.js bin/sdk/openapi.json > bin/sdk/api.ts
+	mv bin/sdk/api.py $(OUTPUT)/sdk/python/src/homeport/
+	mv bin/sdk/api.ts $(OUTPUT)/sdk/typescript/src/
+
+sdk-format: $(VENV)/installed $(NODE_TOOLS)
+	cd sdk/python && $(VENV)/bin/ruff check --quiet --fix-only && $(VENV)/bin/ruff format --quiet
+	cd sdk/typescript && npx biome check --write
+
+# Also fails if `make sdk-types` would change a file. TypeScript's tests are type-checked as its package is built.
+sdk-lint: sdk-packages
+	@fresh=$$(mktemp -d) && trap 'rm -rf "$$fresh"' EXIT && \
+	$(MAKE) --silent sdk-types OUTPUT="$$fresh" && \
+	for file in sdk/python/src/homeport/api.py sdk/typescript/src/api.ts; do \
+		cmp -s "$$fresh/$$file" "$$file" || { echo "$$file is out of date: run make sdk-types"; exit 1; }; \
+	done
+	cd sdk/python && $(VENV)/bin/ruff check --quiet && $(VENV)/bin/ruff format --quiet --diff && $(VENV)/bin/mypy
+	cd sdk/typescript && npm run --silent lint
+
+# Builds both packages, beside all that they and their tests need. test/clients installs them from there.
+sdk-packages: bin/sdk/python.built bin/sdk/typescript.built
+
+bin/sdk/python.built: $(VENV)/installed $(wildcard sdk/python/*.* sdk/python/src/homeport/*.py)
+	$(VENV)/bin/pip wheel --quiet --disable-pip-version-check --no-build-isolation --wheel-dir bin/sdk/python \
+		--constraint sdk/python/requirements-dev.txt ./sdk/python pytest
+	touch $@
+
+bin/sdk/typescript.built: $(NODE_TOOLS) $(wildcard sdk/typescript/*.* sdk/typescript/src/* sdk/typescript/test/*)
+	rm -rf bin/sdk/typescript sdk/typescript/dist sdk/typescript/build && mkdir -p bin/sdk/typescript
+	cd sdk/typescript && npx tsc && npx tsc -p test && \
+		npm pack --silent --ignore-scripts --pack-destination ../../bin/sdk/typescript . ./node_modules/undici >/dev/null
+	touch $@
 
 ## To attack it harder. See docs/testing.md.
 .PHONY: simulate simulate-load torture audit audit-programs mutants fuzz model schemathesis alerts chart

@@ -1,0 +1,346 @@
+// The client's methods.
+
+import { randomUUID } from "node:crypto";
+import type * as api from "./api.js";
+import { HomeportError, InvalidError, UnavailableError, UnconfirmedError } from "./errors.js";
+import { decode, encode } from "./json.js";
+import * as o from "./options.js";
+import { bounded, checkOp, checkOptions, header, type Parameters, positive, query, segment } from "./request.js";
+import type { Page, Saved, StoredRecord } from "./results.js";
+import { type Answer, type Cluster, passing, pause, type Request } from "./routing.js";
+import { connect, type FileSettings, readClusterFile, type Settings } from "./settings.js";
+import { cutOff, readAfter, Tokens, withToken } from "./tokens.js";
+
+const pageItems = 1000;
+const feedWaitMs = 5000;
+const pollPauseMs = 250;
+
+/** Make one for a process. It connects when it is first used. */
+export class Client {
+  readonly #cluster: Cluster;
+  readonly #timeoutMs: number;
+  readonly #ownsConnections: boolean;
+  #tokens = new Tokens();
+
+  /** Given another client, it is a new session of that one. */
+  constructor(settings: Settings | Client) {
+    const isSession = settings instanceof Client;
+    this.#timeoutMs = isSession ? settings.#timeoutMs : positive(settings.timeoutMs ?? 30_000);
+    this.#cluster = isSession ? settings.#cluster : connect(settings);
+    this.#ownsConnections = !isSession;
+  }
+
+  /** Makes a client for the nodes, the token and the authority that a `cluster.json` names. */
+  static fromClusterFile(path: string, settings: FileSettings = {}): Client {
+    return new Client(readClusterFile(path, settings));
+  }
+
+  /**
+   * Returns a client that shares this one's connections, and has tokens of its own: those of `exportSession`, or none.
+   * Making one costs next to nothing, and it need not be closed.
+   */
+  session(exported?: string): Client {
+    const session = new Client(this);
+    if (exported) session.#tokens = Tokens.restore(exported);
+    return session;
+  }
+
+  /** Returns the tokens of this session's writes, as text that fits a cookie. */
+  exportSession(): string {
+    return this.#tokens.export();
+  }
+
+  /** Closes the connections, and so ends any calls that are under way. On a session this does nothing. */
+  async close(): Promise<void> {
+    if (this.#ownsConnections) await this.#cluster.transport.close();
+  }
+
+  // Tenants.
+
+  /** Creates a tenant, and returns once it can be written. It is safe to repeat. */
+  async createTenant(name: string, options: o.CreateTenantOptions): Promise<api.Tenant> {
+    if (typeof options !== "object") throw new InvalidError('give the tenant\'s home, as in { home: "east" }');
+    checkOptions(options, o.createTenantOptions);
+    const answer = await this.#write("PUT", tenantPath(name), { home: options.home }, options);
+    const tenant = body<api.Tenant>(answer);
+    const token = answer.reply.headers["homeport-token"];
+    if (token) this.#tokens.remember(name, { epoch: tenant.epoch, seq: 0, span: "", token });
+    return tenant;
+  }
+
+  /** Returns a tenant's owner, epoch and size. */
+  async tenant(name: string, options: o.ReadOptions = {}): Promise<api.Tenant> {
+    checkOptions(options, o.readOptions);
+    return body(await this.#read(name, this.#request("GET", tenantPath(name), options), options));
+  }
+
+  /** Yields the tenants that a region owns, or all of them. */
+  async *tenants(options: o.TenantsOptions = {}): AsyncGenerator<api.Tenant, void> {
+    checkOptions(options, o.tenantsOptions);
+    for (let cursor: string | null = ""; cursor !== null;) {
+      const page: api.ListTenantsResponse = await this.#view("/v1/tenants", { owner: options.owner, cursor }, options);
+      yield* page.items;
+      cursor = page.next;
+    }
+  }
+
+  // Writes.
+
+  /** Saves a JSON document. */
+  async put(tenant: string, key: string, value: unknown, options: o.RecordOptions = {}): Promise<Saved> {
+    checkOptions(options, o.recordOptions);
+    return this.#commit(tenant, [guarded({ put: key, value }, options)], options);
+  }
+
+  /** Applies a JSON Merge Patch to a record that exists. */
+  async merge(tenant: string, key: string, patch: unknown, options: o.RecordOptions = {}): Promise<Saved> {
+    checkOptions(options, o.recordOptions);
+    return this.#commit(tenant, [guarded({ merge: key, value: patch }, options)], options);
+  }
+
+  /** Adds to the integer at a JSON Pointer. The sum is `results[0].value`. */
+  async add(
+    tenant: string,
+    key: string,
+    path: string,
+    by: number | bigint,
+    options: o.AddOptions = {},
+  ): Promise<Saved> {
+    checkOptions(options, o.addOptions);
+    const { min, max } = options;
+    const op = { add: key, path, by, ...(min !== undefined && { min }), ...(max !== undefined && { max }) };
+    return this.#commit(tenant, [guarded(op, options)], options);
+  }
+
+  /** Removes a record, whether or not it exists. */
+  async delete(tenant: string, key: string, options: o.RecordOptions = {}): Promise<Saved> {
+    checkOptions(options, o.recordOptions);
+    return this.#commit(tenant, [guarded({ delete: key }, options)], options);
+  }
+
+  /** Applies all the operations or none. */
+  async commit(tenant: string, ops: readonly api.Op[], options: o.CommitOptions = {}): Promise<Saved> {
+    checkOptions(options, o.commitOptions);
+    if (!Array.isArray(ops)) throw new InvalidError("ops must be a list of operations");
+    return this.#commit(tenant, ops, options);
+  }
+
+  // Reads.
+
+  /** Returns a record, or throws NotFoundError. */
+  async get<T = unknown>(tenant: string, key: string, options: o.ReadOptions = {}): Promise<StoredRecord<T>> {
+    checkOptions(options, o.readOptions);
+    const request = this.#request("GET", `${tenantPath(tenant)}/records/${segment("a key", key)}`, options);
+    const answer = await this.#read(tenant, request, options);
+    const { etag = "", "homeport-token": token = "" } = answer.reply.headers;
+    return { key, value: body(answer), etag, token, unconfirmed: answer.unconfirmed };
+  }
+
+  /** Returns up to 1,000 records in the order asked, all as of one write. One that does not exist is undefined. */
+  async getMany<T = unknown>(
+    tenant: string,
+    keys: readonly string[],
+    options: o.ReadOptions = {},
+  ): Promise<(StoredRecord<T> | undefined)[]> {
+    checkOptions(options, o.readOptions);
+    const request = this.#request("POST", `${tenantPath(tenant)}/reads`, options, { keys });
+    const answer = await this.#read(tenant, request, options);
+    const { items, token } = body<api.GetManyResponse>(answer);
+    return items.map((item) => (item.absent ? undefined : record(item, token, answer)));
+  }
+
+  /** Returns one page of records in key order. Pass the same range with each cursor. */
+  async page<T = unknown>(tenant: string, options: o.PageOptions = {}): Promise<Page<T>> {
+    checkOptions(options, o.pageOptions);
+    return pageOf(await this.#read(tenant, this.#listRequest(tenant, options), options));
+  }
+
+  /** Yields records in key order. Each page shows no less than the one before, but they are not one snapshot. */
+  async *records<T = unknown>(tenant: string, options: o.RangeOptions = {}): AsyncGenerator<StoredRecord<T>, void> {
+    checkOptions(options, o.rangeOptions);
+    let shown = this.#tokens.of(tenant);
+    let page = await this.page<T>(tenant, { ...options, limit: pageItems });
+    yield* page.items;
+    while (page.next !== null) {
+      const request = this.#listRequest(tenant, { ...options, limit: pageItems, cursor: page.next });
+      const written = this.#tokens.of(tenant);
+      const floor = { epoch: page.epoch, seq: page.seq, span: "", token: page.token };
+      const answer =
+        written === shown
+          ? await this.#cluster.call(withToken(request, page.token, request.timeoutMs))
+          : await readAfter(this.#cluster, this.#tokens, tenant, request, floor);
+      shown = written;
+      page = pageOf(accepted(answer, options));
+      yield* page.items;
+    }
+  }
+
+  // The ledger.
+
+  /**
+   * Yields the ledger's items. More may be on their way until the deposed region has rejoined, so without `complete`
+   * an empty ledger proves nothing.
+   */
+  async *stranded(options: o.StrandedOptions = {}): AsyncGenerator<api.StrandedWrite, void> {
+    checkOptions(options, o.strandedOptions);
+    const { tenant, state, kind } = options;
+    for (let cursor: string | null = ""; cursor !== null;) {
+      const parameters = { tenant, state, kind, cursor };
+      const deadline = performance.now() + this.#timeout(options);
+      let page: api.ListStrandedResponse = await this.#view("/v1/stranded", parameters, options);
+      while (options.complete && !page.complete) {
+        const timeoutMs = deadline - performance.now() - pollPauseMs;
+        if (timeoutMs < pollPauseMs) {
+          throw new UnavailableError("the ledger is not complete until the deposed region has rejoined");
+        }
+        await pause(pollPauseMs, options.signal);
+        page = await this.#view("/v1/stranded", parameters, { ...options, timeoutMs });
+      }
+      yield* page.items;
+      cursor = page.next;
+    }
+  }
+
+  /** Makes a stranded write again, once. One with a conflict throws PreconditionFailedError, unless forced. */
+  async replay(id: string, options: o.ReplayOptions = {}): Promise<api.StrandedWrite> {
+    checkOptions(options, o.replayOptions);
+    const asked = { force: options.force, if_current: options.ifCurrent };
+    const answer = await this.#write("POST", `/v1/stranded/${segment("an id", id)}/replay`, asked, options);
+    const item = body<api.StrandedWrite>(answer);
+    if (item.made) this.#tokens.remember(item.tenant, item.made);
+    return item;
+  }
+
+  /** Closes a stranded write without making it. */
+  async discard(id: string, options: o.CallOptions = {}): Promise<api.StrandedWrite> {
+    checkOptions(options, o.callOptions);
+    return body(await this.#write("POST", `/v1/stranded/${segment("an id", id)}/discard`, {}, options));
+  }
+
+  // The feed.
+
+  /**
+   * Yields the pages of the change feed. Apply a page's items in order, and store its `next` with their effects.
+   * It outlasts any outage. While no region that holds its lease answers, pages say `unconfirmed`.
+   */
+  async *changes(options: o.ChangesOptions = {}): AsyncGenerator<api.ChangesResponse, void> {
+    checkOptions(options, o.changesOptions);
+    const { tenant, follow = true, signal } = options;
+    const waitMs = follow ? feedWaitMs : 0;
+    const fixed = { tenant, partition: options.partition?.join("/"), wait: follow && `${waitMs}ms`, limit: pageItems };
+    for (let { cursor } = options; ;) {
+      const request = this.#request("GET", `/v1/changes${query({ ...fixed, cursor })}`, options);
+      request.waitMs = waitMs;
+      request.timeoutMs += waitMs;
+      const answer = await this.#cluster.call(request).catch((error) => {
+        if (!(follow && error instanceof HomeportError && passing.has(error.code))) throw error;
+      });
+      if (!answer) {
+        await pause(pollPauseMs, signal);
+        continue;
+      }
+      const page = body<api.ChangesResponse>(accepted(answer, { acceptUnconfirmed: follow }));
+      yield page;
+      if (page.caught_up && !follow) return;
+      if (page.items.length === 0 && !page.caught_up && page.next === cursor) await pause(pollPauseMs, signal);
+      cursor = page.next;
+    }
+  }
+
+  // What they share.
+
+  #timeout({ timeoutMs }: o.CallOptions): number {
+    return timeoutMs === undefined ? this.#timeoutMs : positive(timeoutMs);
+  }
+
+  #request(method: string, path: string, options: o.CallOptions, content?: object): Request {
+    return {
+      method,
+      path,
+      headers: content ? { "content-type": "application/json" } : {},
+      body: content ? bounded(encode(content)) : null,
+      timeoutMs: this.#timeout(options),
+      waitMs: 0,
+      idempotencyKey: undefined,
+      signal: options.signal,
+    };
+  }
+
+  async #write(method: string, path: string, content: object, options: o.WriteOptions): Promise<Answer> {
+    const request = this.#request(method, path, options, content);
+    request.idempotencyKey = options.idempotencyKey ?? randomUUID();
+    request.headers["idempotency-key"] = header("idempotencyKey", request.idempotencyKey);
+    if (options.durability != null) request.headers["homeport-durability"] = header("durability", options.durability);
+    if (options.epoch !== undefined) request.headers["homeport-epoch"] = header("epoch", String(options.epoch));
+    const answer = await this.#cluster.call(request);
+    if (answer.error) throw answer.error;
+    return answer;
+  }
+
+  async #commit(tenant: string, ops: readonly api.Op[], options: o.CommitOptions): Promise<Saved> {
+    for (const op of ops) checkOp(op);
+    const content = { ops, resolves: options.resolves };
+    const made = body<api.CommitResponse>(await this.#write("POST", `${tenantPath(tenant)}/commits`, content, options));
+    this.#tokens.remember(tenant, made);
+    return { token: made.token, etag: made.etag ?? "", epoch: made.epoch, seq: made.seq, results: made.results ?? [] };
+  }
+
+  async #read(tenant: string, request: Request, options: o.ReadOptions): Promise<Answer> {
+    const answer =
+      options.after == null
+        ? await readAfter(this.#cluster, this.#tokens, tenant, request)
+        : await this.#cluster.call(withToken(request, options.after, request.timeoutMs));
+    return accepted(answer, options);
+  }
+
+  /** Returns a page of a list that takes no token. */
+  async #view<T>(path: string, parameters: Parameters, options: o.ViewOptions): Promise<T> {
+    const request = this.#request("GET", path + query({ ...parameters, limit: pageItems }), options);
+    return body(accepted(await this.#cluster.call(request), options));
+  }
+
+  #listRequest(tenant: string, options: o.PageOptions): Request {
+    const { prefix, start, end, reverse, limit, cursor } = options;
+    const path = `${tenantPath(tenant)}/records${query({ prefix, start, end, reverse, limit, cursor })}`;
+    return this.#request("GET", path, options);
+  }
+}
+
+function tenantPath(name: string): string {
+  return `/v1/tenants/${segment("a tenant's name", name)}`;
+}
+
+function guarded(op: api.Op, options: o.RecordOptions): api.Op {
+  return {
+    ...op,
+    ...(options.ifMatch !== undefined && { if_match: options.ifMatch }),
+    ...(options.ifAbsent && { if_none_match: "*" }),
+    ...(options.if !== undefined && { if: options.if }),
+  };
+}
+
+function body<T>(answer: Answer): T {
+  return decode(answer.reply.body) as T;
+}
+
+function record<T>(item: api.RecordItem, token: string, { unconfirmed }: Answer): StoredRecord<T> {
+  return { key: item.key, value: item.value as T, etag: item.etag ?? "", token, unconfirmed };
+}
+
+function pageOf<T>(answer: Answer): Page<T> {
+  const { items, next, token, epoch, seq } = body<api.ListResponse>(answer);
+  const records = items.map((item) => record<T>(item, token, answer));
+  return { items: records, next, token, epoch, seq, unconfirmed: answer.unconfirmed };
+}
+
+/** Returns a read's answer, or throws its refusal. An unconfirmed `not_found` must not pass for a true one. */
+function accepted(answer: Answer, options: o.ViewOptions): Answer {
+  let { error } = answer;
+  if (answer.unconfirmed && !cutOff(answer) && !options.acceptUnconfirmed) {
+    const detail = `${answer.answerer} may have been taken over, and no other region has answered`;
+    error = new UnconfirmedError(detail, error && { cause: error });
+  }
+  if (error === undefined) return answer;
+  error.unconfirmed = answer.unconfirmed;
+  throw error;
+}

@@ -1,0 +1,171 @@
+// Has a session's reads show its own writes, and tells it when one of them has been undone.
+//
+// Numbers alone cannot say which token to keep. A takeover strands seq 10 of one epoch and goes on in the next, and a
+// region that returns on old disks loses seq 10 and gives out seq 5 in the same epoch. So a token is dropped only on a
+// node's word: for a later one of the same epoch and span, or once a read has asked what became of it.
+
+import { HomeportError, InvalidError, TenantNotFoundError, UnavailableError } from "./errors.js";
+import { decode, encode } from "./json.js";
+import { header } from "./request.js";
+import { type Answer, type Cluster, pause, type Request } from "./routing.js";
+
+// How long a node waits for a token's write.
+const tokenWaitMs = 1000;
+const questionTimeoutMs = 4000;
+const splitPauseMs = 250;
+
+/** A place in a tenant's history. The span is empty if no node has named it. */
+export interface Write {
+  epoch: number | bigint;
+  seq: number;
+  span: string;
+  token: string;
+}
+
+/** Whether a write survives only if the other does, and then comes no earlier. A tenant's creation has seq 0. */
+function standsFor(write: Write, other: Write): boolean {
+  if (other.seq === 0) return write.epoch >= other.epoch;
+  const sameHistory = write.epoch === other.epoch && write.span === other.span && write.span !== "";
+  return write.token === other.token || (sameHistory && write.seq >= other.seq);
+}
+
+function inOrder(a: Write, b: Write): number {
+  if (a.epoch === b.epoch) return a.seq - b.seq;
+  return a.epoch < b.epoch ? -1 : 1;
+}
+
+const none: readonly Write[] = [];
+
+/** For each tenant, enough tokens to stand for all of a session's writes. A list is never changed once it is stored. */
+export class Tokens {
+  readonly #written = new Map<string, readonly Write[]>();
+
+  of(tenant: string): readonly Write[] {
+    return this.#written.get(tenant) ?? none;
+  }
+
+  remember(tenant: string, { epoch, seq, span, token }: Write): void {
+    const write = { epoch, seq, span, token };
+    const kept = this.of(tenant);
+    if (kept.some((w) => standsFor(w, write))) return;
+    this.#written.set(tenant, [...kept.filter((w) => !standsFor(write, w)), write]);
+  }
+
+  forget(tenant: string, write: Write): void {
+    const others = this.of(tenant).filter((w) => w !== write);
+    this.#written.set(tenant, others);
+  }
+
+  /** The Python client has the same format. */
+  export(): string {
+    const rows = [...this.#written].flatMap(([tenant, writes]) =>
+      writes.map((w) => [tenant, w.epoch, w.seq, w.span, w.token]),
+    );
+    return Buffer.from(encode(rows)).toString("base64url");
+  }
+
+  static restore(exported: string): Tokens {
+    const tokens = new Tokens();
+    try {
+      const text = Buffer.from(exported, "base64url").toString();
+      const rows = decode(text);
+      if (!Array.isArray(rows)) throw new TypeError("it is no list");
+      for (const row of rows) {
+        const shape = row.map((cell: unknown) => (typeof cell === "bigint" ? "number" : typeof cell)).join();
+        if (shape !== "string,number,number,string,string") throw new TypeError(`a row is ${shape}`);
+        const [tenant, epoch, seq, span, token] = row;
+        header("a session's token", token);
+        tokens.#written.set(tenant, [...tokens.of(tenant), { epoch, seq: Number(seq), span, token }]);
+      }
+    } catch (cause) {
+      throw new InvalidError("the session is damaged; pass just what exportSession returned", { cause });
+    }
+    return tokens;
+  }
+}
+
+/**
+ * Makes a read that shows the session's writes to the tenant, and the floor if there is one.
+ *
+ * A request takes one token, so it gets the latest. Any other write that is in force there comes before that one, so
+ * the answer shows it. The same region is then asked whether each is.
+ */
+export async function readAfter(
+  cluster: Cluster,
+  tokens: Tokens,
+  tenant: string,
+  request: Request,
+  floor?: Write,
+): Promise<Answer> {
+  const deadline = performance.now() + request.timeoutMs;
+  for (;;) {
+    const writes = tokens.of(tenant).concat(floor ?? none);
+    const latest = writes.sort(inOrder).pop();
+    if (latest === undefined) return cluster.call(request);
+    const answer = await cluster.call(withToken(request, latest.token, deadline - performance.now()));
+    if (ofDeletedTenant(answer) && latest !== floor) {
+      tokens.forget(tenant, latest);
+      continue;
+    }
+    if (cutOff(answer)) replaceWithSurvivor(tokens, tenant, latest, answer);
+    if (!served(answer) || answer.unconfirmed) return answer;
+    for (let earlier = writes[0]; earlier !== undefined; earlier = writes[0]) {
+      const fate = await askAgain(cluster, answer, request, earlier, deadline);
+      if (fate === undefined) break;
+      // The session does not keep the floor in its place.
+      if (latest !== floor || !served(fate)) tokens.forget(tenant, earlier);
+      if (cutOff(fate)) return fate;
+      writes.shift();
+    }
+    if (writes.length === 0) return answer;
+    if (performance.now() + 2 * splitPauseMs > deadline) {
+      throw new UnavailableError(`${answer.answerer} answered, but could not be asked about earlier writes; try again`);
+    }
+    await pause(splitPauseMs, request.signal);
+  }
+}
+
+export function withToken(request: Request, token: string, timeoutMs: number): Request {
+  const headers = { ...request.headers, "homeport-after": header("after", token) };
+  return { ...request, headers, timeoutMs, waitMs: tokenWaitMs };
+}
+
+/**
+ * Returns what the region that gave the first answer says of a write, or undefined if it cannot be asked.
+ *
+ * The other region's word would not do: a deposed region still serves a write that the survivor has stranded.
+ */
+async function askAgain(cluster: Cluster, first: Answer, request: Request, write: Write, deadline: number) {
+  for (const via of new Set([first.via, cluster.regions.find((r) => r.name === first.answerer) ?? first.via])) {
+    const timeoutMs = Math.min(questionTimeoutMs, deadline - performance.now());
+    const fate = await cluster.call(withToken(request, write.token, timeoutMs), via).catch((error) => {
+      if (!(error instanceof HomeportError)) throw error;
+    });
+    if (!fate) continue;
+    if (cutOff(fate) || ofDeletedTenant(fate)) return fate;
+    if (fate.error instanceof InvalidError) throw fate.error;
+    if (served(fate) && fate.answerer === first.answerer && !fate.unconfirmed) return fate;
+  }
+  return undefined;
+}
+
+/** The token also stood for earlier writes that survive, which a replica that lags may still lack. */
+function replaceWithSurvivor(tokens: Tokens, tenant: string, write: Write, { reply: { headers } }: Answer): void {
+  tokens.forget(tenant, write);
+  const { "homeport-token": token, "homeport-epoch": epoch, "homeport-seq": seq } = headers;
+  if (token && epoch)
+    tokens.remember(tenant, { epoch: decode(epoch) as Write["epoch"], seq: Number(seq), span: "", token });
+}
+
+function served({ error }: Answer): boolean {
+  return error === undefined || error.code === "not_found";
+}
+
+export function cutOff({ error }: Answer): boolean {
+  return error?.code === "stranded" || error?.code === "lost";
+}
+
+/** Whether the token's tenant is gone. The name may have another by now. */
+function ofDeletedTenant({ error }: Answer): boolean {
+  return error instanceof TenantNotFoundError && error.problem?.epoch !== undefined;
+}

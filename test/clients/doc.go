@@ -1,0 +1,17 @@
+// Package clients holds the Go, Python and TypeScript clients to one set of scenarios, and runs the latter two's own
+// tests. It installs each client in a folder outside the checkout, as an application would.
+//
+// A scenario speaks to a client through its driver: driver/main.go, sdk/python/tests/driver.py or
+// sdk/typescript/test/driver.ts. That is a process with one client, made from the cluster.json that it is given. For
+// each line of input, an order in JSON, it prints a line with the outcome: a "value", or an error's "code", "detail"
+// and "outcome_unknown".
+//
+//	create   makes the tenant, with the value as its home
+//	put      saves the value under the key
+//	add      adds 1 to the record's /n, and gives the sum
+//	get      gives the record
+//	records  gives all the tenant's records, as one object
+//	replay   waits until the ledger is complete, replays the tenant's open items, and gives the first key of each
+//	follow   reads on in one iterator of the feed until its copy of the tenant has the key, and gives the copy
+//	export   gives the session; import takes one up. The Go client has neither
+package clients
