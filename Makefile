@@ -116,7 +116,7 @@ prebuilt:
 	go build -trimpath -o /dev/null ./cmd/homeport
 
 ## The Python and TypeScript clients. Their tools install themselves under bin/sdk and sdk/typescript.
-.PHONY: sdk-types sdk-format sdk-lint sdk-packages
+.PHONY: sdk-types sdk-format sdk-lint sdk-packages sdk-bench
 
 VENV := $(CURDIR)/bin/sdk/venv
 NODE_TOOLS := sdk/typescript/node_modules/.package-lock.json
@@ -152,6 +152,12 @@ sdk-lint: sdk-packages
 	done
 	cd sdk/python && $(VENV)/bin/ruff check --quiet && $(VENV)/bin/ruff format --quiet --diff && $(VENV)/bin/mypy
 	cd sdk/typescript && npm run --silent lint
+
+# Each client's time for a call, beside that of its HTTP library alone.
+sdk-bench: export HOMEPORT_BIN := $(CURDIR)/bin/homeport
+sdk-bench: build sdk-packages
+	@PYTHONPATH=sdk/python/src $(VENV)/bin/python sdk/python/tests/benchmark.py
+	@node sdk/typescript/build/benchmark.js
 
 # Builds both packages, beside all that they and their tests need. test/clients installs them from there.
 sdk-packages: bin/sdk/python.built bin/sdk/typescript.built
