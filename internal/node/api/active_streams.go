@@ -14,9 +14,9 @@ const (
 	activeStreamsPeriod = 250 * time.Millisecond
 	busyBatches         = 4
 	// These are the units of machine.Gap. A write's wait matters more.
-	unitReadGap  = 2 * time.Millisecond
-	unitWriteGap = time.Millisecond
-	longestGap   = 12 * time.Millisecond
+	unitReadGap  = time.Millisecond
+	unitWriteGap = 600 * time.Microsecond
+	longestGap   = 25 * time.Millisecond
 )
 
 // activeStreams chooses the gap that the node asks each client to leave between its batches of one kind.

@@ -215,8 +215,8 @@ func TestTheGapGrowsWithBusyStreamsAndNotWithBatches(t *testing.T) {
 		{streams: 4, batches: 10_000, gap: unitReadGap},
 		{streams: 64, batches: busyBatches, gap: 4 * unitReadGap},
 		{streams: 4, batches: busyBatches, load: 0.5, gap: 2 * unitReadGap},
-		{streams: 4, batches: busyBatches, load: 1, gap: 4 * unitReadGap},
-		{streams: 1000, batches: busyBatches, gap: longestGap},
+		{streams: 4, batches: busyBatches, load: 1, gap: 8 * unitReadGap},
+		{streams: 10_000, batches: busyBatches, gap: longestGap},
 		{streams: 1000, batches: busyBatches - 1, gap: unitReadGap / 2},
 	} {
 		c, streams := newActiveStreams(unitReadGap), make([]periodCount, test.streams)

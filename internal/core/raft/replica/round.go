@@ -11,10 +11,12 @@ import (
 // each machine, and one packet to each follower and back. An idle node starts one at once.
 //
 // The wait for a round is kept in proportion to the time that one takes to commit. That is long where packets and
-// syncs are dear, or where the nodes are short of time, and there the node has fewer.
+// syncs are dear, or where the nodes are short of time, and there the node has fewer. It is never all of that time, so
+// a caller that waits for each answer never waits for a round. And with cores to spare it is shorter still, by machine.Gap.
 const (
 	shortestRound = 500 * time.Microsecond
-	longestRound  = 5 * time.Millisecond
+	unitRound     = 5 * time.Millisecond
+	longestCommit = 10 * time.Millisecond
 )
 
 // An entry of the log costs each replica more than a small proposal in it does. So a proposal that nobody here
@@ -25,12 +27,12 @@ const (
 )
 
 func (h *Host) roundTime() time.Duration {
-	return min(max(shortestRound, h.commitTime*3/4), longestRound)
+	return max(shortestRound, min(h.commitTime*3/4, machine.Gap(unitRound, 1, h.m.Spare())))
 }
 
 // noteCommitTime keeps a moving average, which a stall does not throw far off.
 func (h *Host) noteCommitTime(took time.Duration) {
-	h.commitTime += (min(took, 2*longestRound) - h.commitTime) / 64
+	h.commitTime += (min(took, longestCommit) - h.commitTime) / 64
 }
 
 // joinRound sees that the group's proposals are submitted in the next round.
