@@ -180,8 +180,14 @@ func (r *Request) row() (Traits, string) {
 // NewFeature names something in a request that needs this release's newest feature level, or returns "". A node refuses
 // such a request until the cluster's upgrade is finished.
 func (r *Request) NewFeature() string {
-	if r.GetCommit().GetSafe() {
+	commit := r.GetCommit()
+	if commit.GetSafe() {
 		return "the durability safe"
+	}
+	for _, op := range commit.GetOps() {
+		if !PlainName(op.Key) {
+			return "a key with characters other than A-Za-z0-9._:-"
+		}
 	}
 	return ""
 }

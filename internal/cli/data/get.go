@@ -10,6 +10,7 @@ import (
 
 	"tidewell.dev/homeport/client"
 	"tidewell.dev/homeport/internal/cli/session"
+	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
 func GetCommand() *cobra.Command {
@@ -50,7 +51,7 @@ func printMany(s *session.Session, tenant string, keys []string, options []clien
 	read, err := s.Client.GetMany(s.Ctx, tenant, keys, options...)
 	table := s.Table("KEY", "DOCUMENT")
 	for _, record := range read.GetItems() {
-		table.Row(record, record.Key, cmp.Or(session.OneLine(record.Value), "(no record)"))
+		table.Row(record, pb.PrintableKey(record.Key), cmp.Or(session.OneLine(record.Value), "(no record)"))
 	}
 	return table.End("", err)
 }

@@ -39,7 +39,7 @@ func ListCommand() *cobra.Command {
 			request.Limit = uint32(min(left, limits.PageItems))
 			page, err := s.Client.List(s.Ctx, request)
 			for _, record := range page.GetItems() {
-				table.Row(record, record.Key, glimpse(record.Value))
+				table.Row(record, pb.PrintableKey(record.Key), glimpse(record.Value))
 			}
 			left -= uint(len(page.GetItems()))
 			if page.GetNext() == "" || left == 0 {

@@ -224,7 +224,7 @@ func describeStranded(w *pb.StrandedWrite) string {
 			before = "(unknown)"
 		}
 		fmt.Fprintf(&text, "\n  %s\n    before    %s\n    stranded  %s\n    current   %s\n",
-			op.Key, before, show(op.Value, false), show(op.Current, w.CurrentOmitted))
+			pb.PrintableKey(op.Key), before, show(op.Value, false), show(op.Current, w.CurrentOmitted))
 		if op.IfAbsent {
 			text.WriteString("    only if   there is no record\n")
 		} else if op.IfMatch != "" {

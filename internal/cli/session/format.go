@@ -115,12 +115,12 @@ func DescribeOps[Op interface {
 	if len(ops) == 0 {
 		return "no change"
 	}
-	text := "put " + ops[0].GetKey()
+	text := "put " + pb.PrintableKey(ops[0].GetKey())
 	if len(ops[0].GetValue()) == 0 {
-		text = "delete " + ops[0].GetKey()
+		text = "delete " + pb.PrintableKey(ops[0].GetKey())
 	}
 	if asked, is := any(ops[0]).(*pb.Op); is {
-		text = asked.Verb() + " " + asked.Key
+		text = asked.Verb() + " " + pb.PrintableKey(asked.Key)
 	}
 	if len(ops) > 1 {
 		text += fmt.Sprintf(" and %d more", len(ops)-1)

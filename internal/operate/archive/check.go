@@ -63,9 +63,9 @@ func (s *slice) add(saved savedLine) error {
 	case l.Key == "":
 		s.own = l
 	case s.records[l.Key] != nil:
-		return fmt.Errorf("the record %s comes twice", l.Key)
+		return fmt.Errorf("the record %q comes twice", l.Key)
 	case l.Key < s.start:
-		return fmt.Errorf("the record %s is out of order", l.Key)
+		return fmt.Errorf("the record %q is out of order", l.Key)
 	default:
 		s.records[l.Key] = l.Value
 		s.count++

@@ -14,6 +14,8 @@ import (
 	"strings"
 	"unicode/utf8"
 
+	"github.com/go-json-experiment/json/jsontext"
+
 	"tidewell.dev/homeport/internal/limits"
 	"tidewell.dev/homeport/internal/node/api/validate"
 	"tidewell.dev/homeport/internal/operate/snapshot"
@@ -75,7 +77,7 @@ func (l *line) member(name string) any {
 	case "left_out":
 		return &l.LeftOut
 	case "key":
-		return &l.Key
+		return (*keyOrInteger)(&l.Key)
 	case "value":
 		return &l.Value
 	case "text":
@@ -107,7 +109,7 @@ func (l *line) creatable(highestEpoch uint64) error {
 	return nil
 }
 
-// ownLine returns a tenant's. No line needs to escape a name, since names have only plain characters.
+// ownLine returns a tenant's. Its name needs no escaping, unlike a key.
 func ownLine(t *pb.Tenant, at snapshot.Point, ofBackup bool) []byte {
 	b := fmt.Appendf(nil, `{"tenant":"%s","home":"%s","epoch":%d,"seq":%d`, t.Name, t.Home.Name(), at.Epoch, at.Seq)
 	if t.OwnQuota {
@@ -128,18 +130,18 @@ func leftOutLine(tenant string, why error) []byte {
 }
 
 func appendRecords(b []byte, tenant string, puts []*pb.Op) []byte {
-	opening, size := `{"tenant":"`+tenant+`","key":"`, 0
+	opening, size := `{"tenant":"`+tenant+`","key":`, 0
 	for _, put := range puts {
-		size += len(opening) + len(put.Key) + len(`","value":`) + len(put.Value) + len("}\n")
+		size += len(opening) + len(put.Key) + len(`"","value":`) + len(put.Value) + len("}\n")
 	}
 	b = slices.Grow(b, size)
 	for _, put := range puts {
-		member, document := `","value":`, put.Value
+		member, document := `,"value":`, put.Value
 		if !fitsALine(document) {
-			member = `","text":`
+			member = `,"text":`
 			document, _ = json.Marshal(string(document))
 		}
-		b = append(append(b, opening...), put.Key...)
+		b, _ = jsontext.AppendQuote(append(b, opening...), put.Key) // It fails only on bad UTF-8, which no key has.
 		b = append(append(b, member...), document...)
 		b = append(b, "}\n"...)
 	}
@@ -208,10 +210,28 @@ func decodeValue(text []byte, into any) (rest []byte, err error) {
 		*into = bytes.Clone(value)
 	case *string:
 		*into, err = unquote(value)
+	case *keyOrInteger:
+		err = into.decode(value)
 	default:
 		err = json.Unmarshal(value, into)
 	}
 	return rest, err
+}
+
+// keyOrInteger is a record's key. Tables often have integers for keys, and one stands for the key with its digits.
+type keyOrInteger string
+
+func (k *keyOrInteger) decode(value []byte) error {
+	if value[0] != '-' && (value[0] < '0' || value[0] > '9') {
+		text, err := unquote(value)
+		*k = keyOrInteger(text)
+		return err
+	}
+	if bytes.ContainsAny(value, ".eE") {
+		return fmt.Errorf("%.30s is not an integer; put it in quotes", value)
+	}
+	*k = keyOrInteger(value)
+	return nil
 }
 
 // unquote decodes a well-formed value that should be a string.
@@ -291,7 +311,17 @@ func hasLoneSurrogate(text, value []byte) bool {
 // zstdMagic begins every backup.
 var zstdMagic = []byte{0x28, 0xb5, 0x2f, 0xfd}
 
-// lines yields each line that is not blank. An error is the last thing that it yields.
+// BadLine is a line of an import that is refused.
+type BadLine struct {
+	Number int
+	Why    error
+}
+
+func (b *BadLine) Error() string { return fmt.Sprintf("line %d: %v", b.Number, b.Why) }
+
+func (b *BadLine) Unwrap() error { return b.Why }
+
+// lines yields each line that is not blank. It goes on after a BadLine, and after no other error.
 func lines(r io.Reader) iter.Seq2[*line, error] {
 	return func(yield func(*line, error) bool) {
 		scanner := bufio.NewScanner(r)
@@ -301,16 +331,17 @@ func lines(r io.Reader) iter.Seq2[*line, error] {
 			if len(bytes.TrimSpace(scanner.Bytes())) == 0 {
 				continue
 			}
-			l, err := parseLine(scanner.Bytes())
 			if number == 1 && bytes.HasPrefix(scanner.Bytes(), zstdMagic) {
-				err = errors.New("it is compressed; if it is a backup, use `homeport restore`")
-			}
-			if err != nil {
-				yield(nil, fmt.Errorf("line %d: %w", number, err))
+				yield(nil, errors.New("line 1: it is compressed; if it is a backup, use `homeport restore`"))
 				return
 			}
-			l.number = number
-			if !yield(l, nil) {
+			l, err := parseLine(scanner.Bytes())
+			if err == nil {
+				l.number = number
+			} else {
+				err = &BadLine{number, err}
+			}
+			if !yield(l, err) {
 				return
 			}
 		}

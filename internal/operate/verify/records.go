@@ -125,6 +125,7 @@ type differences struct {
 
 func (d *differences) add(key string, inEast, inWest bool) {
 	d.count++
+	key = pb.PrintableKey(key)
 	switch {
 	case d.count > keysNamed:
 	case !inWest:

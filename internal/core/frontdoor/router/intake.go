@@ -97,6 +97,9 @@ func (r *Router) begin(actor string, in intake, now machine.Instant, waited time
 
 // refusesAtThisLevel returns why the cluster's feature level does not allow a request, or nil.
 func (r *Router) refusesAtThisLevel(request *pb.Request) *pb.Error {
+	if r.Directory.Level() >= release.Newest {
+		return nil
+	}
 	if feature := request.NewFeature(); feature != "" {
 		return r.Directory.Allows(release.Newest, feature)
 	}

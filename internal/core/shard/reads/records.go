@@ -42,12 +42,12 @@ func spanOf(q *pb.ListRequest) (first, end string) {
 	if q.GetEnd() != "" {
 		end = min(end, q.GetEnd())
 	}
-	switch {
+	switch cursor, _ := pb.ParseListCursor(q.Cursor); {
 	case q.Cursor == "":
 	case q.Reverse:
-		end = min(end, q.Cursor+"\x00")
+		end = min(end, cursor.Key+"\x00")
 	default:
-		first = max(first, q.Cursor)
+		first = max(first, cursor.Key)
 	}
 	return first, max(first, end)
 }
@@ -63,7 +63,7 @@ func (r *Reading) pageOfRecords(q *pb.ListRequest) *pb.ListResponse {
 	first, end := spanOf(q)
 	r.Check(scan(r.Record(q.Tenant, first), r.Record(q.Tenant, end), func(key, stored []byte) bool {
 		if !room.TakeWhole(shownSize(key, stored)) {
-			list.Next = string(key[skip:])
+			list.Next = pb.ListCursor{Key: string(key[skip:])}.String()
 			return false
 		}
 		list.Items = append(list.Items, r.describeRecord(q.Tenant, r.text(key[skip:]), r.shown(key, stored)))

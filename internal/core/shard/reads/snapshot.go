@@ -123,8 +123,12 @@ func (r *Reading) pageOfSnapshot(q *pb.SnapshotRequest, store *storage.Snapshot,
 	}))
 	if answer.Next != "" && q.GetEnd() == "" {
 		rest := engine.Range{Start: r.Record(q.Tenant, answer.Next), End: end}
+		last := answer.Next
 		for _, bound := range store.Bounds(rest, indexPagesAPart, partsAhead) {
-			answer.Ahead = append(answer.Ahead, string(bound[skip:]))
+			// The index may have cut a key inside a character, and a request must be UTF-8.
+			if key := strings.ToValidUTF8(string(bound[skip:]), ""); key > last {
+				answer.Ahead, last = append(answer.Ahead, key), key
+			}
 		}
 	}
 	return answer

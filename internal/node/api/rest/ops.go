@@ -22,11 +22,11 @@ func (o *ops) decode(decoder *json.Decoder) (err error) {
 
 // op is one operation of a commit. It names its key under its verb.
 type op struct {
-	Put    *string `json:"put,omitempty"`
-	Delete *string `json:"delete,omitempty"`
-	Add    *string `json:"add,omitempty"`
-	Merge  *string `json:"merge,omitempty"`
-	Check  *string `json:"check,omitempty"`
+	Put    *keyText `json:"put,omitempty"`
+	Delete *keyText `json:"delete,omitempty"`
+	Add    *keyText `json:"add,omitempty"`
+	Merge  *keyText `json:"merge,omitempty"`
+	Check  *keyText `json:"check,omitempty"`
 
 	Value json.RawMessage `json:"value,omitempty"`
 	Path  *string         `json:"path,omitempty"`
@@ -77,13 +77,13 @@ func (op) TransformSchema(_ huma.Registry, s *huma.Schema) *huma.Schema {
 		Description: "A JSON Pointer (RFC 6901) to an integer.",
 	}
 	return &huma.Schema{OneOf: []*huma.Schema{
-		form("PutOp", members{"put": nameSchema("order-1"), "value": documentSchema()}, nil),
-		form("DeleteOp", members{"delete": nameSchema("cart-1")}, nil),
-		form("AddOp", members{"add": nameSchema("stock-1"), "path": path, "by": integer("What to add.")},
+		form("PutOp", members{"put": keySchema("order-1"), "value": documentSchema()}, nil),
+		form("DeleteOp", members{"delete": keySchema("cart-1")}, nil),
+		form("AddOp", members{"add": keySchema("stock-1"), "path": path, "by": integer("What to add.")},
 			members{"min": integer("The least sum allowed."), "max": integer("The greatest sum allowed.")}),
 		form("MergeOp",
-			members{"merge": nameSchema("order-1"), "value": {Description: "A JSON Merge Patch (RFC 7396)."}}, nil),
-		form("CheckOp", members{"check": nameSchema("buyer-1")}, nil),
+			members{"merge": keySchema("order-1"), "value": {Description: "A JSON Merge Patch (RFC 7396)."}}, nil),
+		form("CheckOp", members{"check": keySchema("buyer-1")}, nil),
 	}}
 }
 
@@ -102,9 +102,9 @@ func (in *input) operation(i int, o *op) *pb.Op {
 		If: o.If, IfMatch: pb.NilIfEmpty(unquoteETag(string(o.IfMatch))), IfAbsent: o.IfNoneMatch != "",
 	}
 	verbs := 0
-	for _, key := range []*string{o.Put, o.Delete, o.Add, o.Merge, o.Check} {
+	for _, key := range []*keyText{o.Put, o.Delete, o.Add, o.Merge, o.Check} {
 		if key != nil {
-			translated.Key = *key
+			translated.Key = string(*key)
 			verbs++
 		}
 	}

@@ -50,7 +50,7 @@ func Handler(node Node, metrics, console http.Handler) http.Handler {
 		methods[path] = append(methods[path], method)
 	}
 	for _, route := range allRoutes() {
-		handle(route.method, route.path, s.serve(route))
+		handle(route.method, muxPattern(route.path), s.serve(route))
 	}
 	alive, ready := probe(func() *pb.Error { return nil }), probe(node.Unready)
 	// HAProxy checks with OPTIONS unless it is told otherwise, and by default for "/".

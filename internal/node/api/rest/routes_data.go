@@ -17,10 +17,9 @@ import (
 )
 
 var (
-	keyParameter    = inPath("key", "The record's key.", nameSchema("order-1"))
+	keyParameter    = inPath("key", "The record's key, percent-encoded. So is a `/` in it.", keySchema("order-1"))
 	ownerParameter  = inQuery("owner", "Only the tenants that this region owns.", enumSchema("east", "west"))
-	prefixParameter = inQuery("prefix", "Only keys that start with this.",
-		&huma.Schema{Type: "string", Pattern: "^[A-Za-z0-9._:-]*$", MaxLength: new(limits.NameLength)})
+	prefixParameter = inQuery("prefix", "Only keys that start with this.", startOfKeySchema(0))
 
 	idempotencyParameter = inHeader("Idempotency-Key", "A repeat returns the first answer and writes nothing.",
 		&huma.Schema{Type: "string", MinLength: new(1), MaxLength: new(limits.IdempotencyKeyBytes)})
@@ -53,8 +52,10 @@ var (
 	recordParameters = slices.Concat(commitParameters, []*parameter{keyParameter, ifMatchParameter, ifAbsentParameter})
 )
 
+const recordPath = "/v1/tenants/{tenant}/records/{key}"
+
 func dataRoutes() []*route {
-	const tenant, record = "/v1/tenants/{tenant}", "/v1/tenants/{tenant}/records/{key}"
+	const tenant, record = "/v1/tenants/{tenant}", recordPath
 	saved := ok(withHeaders(message(&pb.CommitResponse{}), "ETag", tokenHeader))
 	made := withHeaders(message(&pb.Tenant{}), tokenHeader)
 	return []*route{{
@@ -181,7 +182,7 @@ func writeRecord(in *input, document []byte) *pb.Request {
 	etag := in.text(ifMatchParameter)
 	in.refuse(validate.That(!strings.Contains(etag, ","), "If-Match on a write takes one ETag"))
 	return commitOf(in, &pb.Op{
-		Key: in.text(keyParameter), Value: document,
+		Key: in.pathKey(), Value: document,
 		IfMatch: pb.NilIfEmpty(unquoteETag(etag)), IfAbsent: in.choice(ifAbsentParameter) == "*",
 	})
 }
@@ -247,7 +248,7 @@ func getRecord(in *input) *pb.Request {
 	in.etags(ifSameParameter)
 	in.etags(ifChangedParameter)
 	return &pb.Request{Body: &pb.Request_Get{Get: &pb.GetRequest{
-		Tenant: in.text(tenantParameter), Key: in.text(keyParameter), After: pb.NilIfEmpty(in.text(afterParameter)),
+		Tenant: in.text(tenantParameter), Key: in.pathKey(), After: pb.NilIfEmpty(in.text(afterParameter)),
 		WaitMs: in.waitMs()}}}
 }
 

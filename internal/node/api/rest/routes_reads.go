@@ -12,9 +12,7 @@ import (
 )
 
 var (
-	boundSchema = &huma.Schema{
-		Type: "string", Pattern: "^[A-Za-z0-9._:-]+$", MinLength: new(1), MaxLength: new(limits.NameLength),
-	}
+	boundSchema      = startOfKeySchema(1)
 	startParameter   = inQuery("start", "Only this key and greater ones, in either direction.", boundSchema)
 	endParameter     = inQuery("end", "Only keys less than this, in either direction.", boundSchema)
 	reverseParameter = inQuery("reverse", "The greatest key comes first.", &huma.Schema{Type: "boolean"})
@@ -37,8 +35,8 @@ func readsRoute() *route {
 	}
 }
 
-// readsBody has room for the most keys, of the greatest length, however they are spaced.
-const readsBody = 2 * limits.PageItems * limits.NameLength
+// readsBody has room for the most keys, of the greatest length, however they are spaced and escaped.
+const readsBody = 7 * limits.PageItems * limits.NameLength
 
 type reads struct {
 	Keys keyNames `json:"keys" nullable:"false" minItems:"1" maxItems:"1000"`
@@ -47,12 +45,15 @@ type reads struct {
 type keyNames []string
 
 func (keyNames) TransformSchema(_ huma.Registry, s *huma.Schema) *huma.Schema {
-	s.Items = nameSchema("order-1")
+	s.Items = keySchema("order-1")
 	return s
 }
 
-func (k *keyNames) decode(decoder *json.Decoder) (err error) {
-	*k, err = decodeArray[string](decoder, limits.PageItems, validate.TooManyKeys)
+func (k *keyNames) decode(decoder *json.Decoder) error {
+	keys, err := decodeArray[keyText](decoder, limits.PageItems, validate.TooManyKeys)
+	for _, key := range keys {
+		*k = append(*k, string(key))
+	}
 	return err
 }
 

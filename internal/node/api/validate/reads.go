@@ -10,12 +10,18 @@ import (
 func validList(r *pb.ListRequest) *pb.Error {
 	return cmp.Or(
 		validName("tenant", r.Tenant),
-		validPrefix(r.Prefix),
-		That(nameLike(r.GetStart()), "start must be a key or the start of one, of A-Za-z0-9._:-"),
-		That(nameLike(r.GetEnd()), "end must be a key or the start of one, of A-Za-z0-9._:-"),
+		validStartOfKey("a prefix", r.Prefix),
+		validStartOfKey("start", r.GetStart()),
+		validStartOfKey("end", r.GetEnd()),
 		validPage(r.Cursor, r.Limit),
+		validListCursor(r),
 		validWait(r.GetAfter(), &r.WaitMs),
 	)
+}
+
+func validListCursor(r *pb.ListRequest) *pb.Error {
+	_, ok := pb.ParseListCursor(r.Cursor)
+	return That(ok, "the cursor is damaged or of another list; send the last page's next exactly as it was given")
 }
 
 func validGetMany(r *pb.GetManyRequest) *pb.Error {
@@ -23,7 +29,7 @@ func validGetMany(r *pb.GetManyRequest) *pb.Error {
 		return TooManyKeys()
 	}
 	for _, key := range r.Keys {
-		if refusal := validName("key", key); refusal != nil {
+		if refusal := validKey("a key", key); refusal != nil {
 			return refusal
 		}
 	}
@@ -37,8 +43,8 @@ func validGetMany(r *pb.GetManyRequest) *pb.Error {
 func validSnapshot(r *pb.SnapshotRequest) *pb.Error {
 	return cmp.Or(
 		validName("tenant", r.Tenant),
-		That(nameLike(r.GetStart()), "start must be a key or the start of one, of A-Za-z0-9._:-"),
-		That(nameLike(r.GetEnd()), "end must be a key or the start of one, of A-Za-z0-9._:-"),
+		validStartOfKey("start", r.GetStart()),
+		validStartOfKey("end", r.GetEnd()),
 		That(r.Limit <= limits.SnapshotPageItems, "limit is more than a page can hold; leave it out"),
 		validText("a token", r.GetAfter(), limits.OpaqueBytes),
 		validText("a moment", r.GetMoment(), limits.OpaqueBytes),

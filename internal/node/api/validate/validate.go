@@ -30,7 +30,7 @@ func Request(request *pb.Request) *pb.Error {
 	switch body := request.Body.(type) {
 	case *pb.Request_Get:
 		r := body.Get
-		return cmp.Or(validName("tenant", r.Tenant), validName("key", r.Key), validWait(r.GetAfter(), &r.WaitMs))
+		return cmp.Or(validName("tenant", r.Tenant), validKey("a key", r.Key), validWait(r.GetAfter(), &r.WaitMs))
 	case *pb.Request_Commit:
 		return validCommit(body.Commit)
 	case *pb.Request_List:
@@ -149,7 +149,7 @@ func validCommit(r *pb.CommitRequest) *pb.Error {
 		if bytes > limits.CommitBytes {
 			return TooLarge("a commit's documents may take %d bytes in all; split it", limits.CommitBytes)
 		}
-		refusal = cmp.Or(validName("key", op.Key), validText("an ETag", op.GetIfMatch(), limits.OpaqueBytes),
+		refusal = cmp.Or(validKey("a key", op.Key), validText("an ETag", op.GetIfMatch(), limits.OpaqueBytes),
 			validDocument(op), StrongETag(op.GetIfMatch()))
 	}
 	if refusal == nil && r.WorkedOut() {
@@ -226,33 +226,10 @@ func validCredentialName(name string) *pb.Error {
 func Tenant(name string) *pb.Error { return validName("tenant", name) }
 
 func validName(what, name string) *pb.Error {
-	if name == "" || name == "." || name == ".." || !nameLike(name) {
+	if name == "" || name == "." || name == ".." || len(name) > limits.NameLength || !pb.PlainName(name) {
 		return Invalid(`a %s's name must be 1 to %d characters of A-Za-z0-9._:- other than "." and ".."`, what, limits.NameLength)
 	}
 	return nil
-}
-
-func validPrefix(prefix string) *pb.Error {
-	return That(nameLike(prefix), "a prefix must be the start of a key, of A-Za-z0-9._:-")
-}
-
-var inNames = func() (allowed [256]bool) {
-	for _, c := range "ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz0123456789._:-" {
-		allowed[c] = true
-	}
-	return allowed
-}()
-
-func nameLike(s string) bool {
-	if len(s) > limits.NameLength {
-		return false
-	}
-	for i := range len(s) {
-		if !inNames[s[i]] {
-			return false
-		}
-	}
-	return true
 }
 
 // Region refuses anything but East or West. What names the field.

@@ -30,7 +30,7 @@ export function force(onPage, decide) {
   const asked = askedByKey(item);
   const effectOn = op => (onlyEdit(asked.get(op.key)) && 'edited') || (op.value === null ? 'deleted' : 'replaced');
   const { edited, deleted, replaced } = Object.groupBy(item.ops, effectOn);
-  const effect = (ops, words) => ops && h('p.effect', words, h('span.name', ops.map(op => op.key).join(', ')));
+  const effect = (ops, words) => ops && h('p.effect', words, h('span.name', ops.map((op, i) => [i > 0 && ', ', h('bdi.key', op.key)])));
   confirm(() => ({
     name: `Replay ${nameOf(item)} anyway`,
     verb: replaced || deleted ? 'Overwrite' : 'Replay',

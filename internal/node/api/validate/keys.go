@@ -1,0 +1,41 @@
+package validate
+
+import (
+	"unicode"
+	"unicode/utf8"
+
+	"tidewell.dev/homeport/internal/limits"
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
+
+// A key is UTF-8 with no control character. So it never holds the bytes 0x00 and 0xFF, which the store uses to join a
+// key to its tenant and to bound a range.
+
+// validKey refuses what no record or sequence can be called.
+func validKey(what, key string) *pb.Error {
+	switch key {
+	case "":
+		return Invalid("%s is empty; it must have 1 to %d bytes", what, limits.NameLength)
+	case ".", "..":
+		return Invalid("%s cannot be %q, which a URL cannot hold", what, key)
+	}
+	return validStartOfKey(what, key)
+}
+
+// validStartOfKey is for a prefix or a bound.
+func validStartOfKey(what, text string) *pb.Error {
+	switch {
+	case len(text) > limits.NameLength:
+		return Invalid("%s may have %d bytes, and %.40q... has %d", what, limits.NameLength, text, len(text))
+	case pb.PlainName(text):
+		return nil
+	case !utf8.ValidString(text):
+		return Invalid("%s must be UTF-8, and %.40q is not", what, text)
+	}
+	for _, c := range text {
+		if unicode.IsControl(c) {
+			return Invalid("%s may have no control character, and %.40q has %U", what, text, c)
+		}
+	}
+	return nil
+}
