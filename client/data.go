@@ -69,6 +69,7 @@ func (c *Client) GetMany(
 	}
 	response, err := c.read(ctx, tenant, chosen.GetAfter(), func(after string) *pb.Request {
 		request := &pb.GetManyRequest{Tenant: tenant, Keys: keys, After: pb.NilIfEmpty(after), WaitMs: chosen.WaitMs}
+		request.Latest = chosen.Latest
 		return &pb.Request{Body: &pb.Request_GetMany{GetMany: request}}
 	})
 	return response.GetGetMany(), err
@@ -80,6 +81,10 @@ func (c *Client) List(ctx context.Context, request *pb.ListRequest) (*pb.ListRes
 		return nil, err
 	}
 	request = request.CloneVT()
+	if request.Snapshot && request.Cursor != "" { // It is as of the first page, whatever the client has written since.
+		response, err := c.Do(ctx, &pb.Request{Body: &pb.Request_List{List: request}})
+		return response.GetList(), err
+	}
 	response, err := c.read(ctx, request.Tenant, request.GetAfter(), func(after string) *pb.Request {
 		request.After = pb.NilIfEmpty(after)
 		return &pb.Request{Body: &pb.Request_List{List: request}}
@@ -88,7 +93,7 @@ func (c *Client) List(ctx context.Context, request *pb.ListRequest) (*pb.ListRes
 }
 
 // Records yields the records whose keys have the prefix, in key order. Each page is read at or after the one
-// before it, and after the client's own writes; together they are not one snapshot.
+// before it, and after the client's own writes; together they are not one [Client.Snapshot].
 func (c *Client) Records(ctx context.Context, tenant, prefix string) iter.Seq2[*pb.Record, error] {
 	return func(yield func(*pb.Record, error) bool) {
 		var page *pb.ListResponse
@@ -108,6 +113,24 @@ func (c *Client) Records(ctx context.Context, tenant, prefix string) iter.Seq2[*
 			return page.GetItems(), page.GetNext(), c.orUnconfirmed(err, page.GetUnconfirmed())
 		})(yield)
 	}
+}
+
+// Snapshot yields the records whose keys have the prefix, in key order and all as of one write. It ends with
+// [ErrTrimmed] if the node that holds the snapshot has given it up, as after a pause of 30 s; then begin again.
+func (c *Client) Snapshot(
+	ctx context.Context, tenant, prefix string, options ...ReadOption,
+) iter.Seq2[*pb.Record, error] {
+	return pages(func(cursor string) ([]*pb.Record, string, error) {
+		var chosen pb.GetRequest
+		if err := applyReadOptions(&chosen, options); err != nil {
+			return nil, "", err
+		}
+		page, err := c.List(ctx, &pb.ListRequest{
+			Tenant: tenant, Prefix: prefix, Cursor: cursor, Limit: limits.PageItems,
+			Snapshot: true, After: chosen.After, Latest: chosen.Latest,
+		})
+		return page.GetItems(), page.GetNext(), c.orUnconfirmed(err, page.GetUnconfirmed())
+	})
 }
 
 // listAfterOwnWrites reads a page after both the page before and the client's writes. A read takes only one token, so

@@ -94,7 +94,7 @@ func Safe() WriteOption { return func(r *pb.CommitRequest) { r.Safe = true } }
 // default, since it costs what [Safe] does, and also fails for as long as one region is dead.
 func Both() WriteOption { return func(r *pb.CommitRequest) { r.Both = true } }
 
-// A ReadOption changes a Get or a GetMany.
+// A ReadOption changes a Get, a GetMany or a Snapshot.
 type ReadOption func(*pb.GetRequest)
 
 // After reads at or after a token, in place of the one that the client carries. An empty token, or two different
@@ -102,6 +102,11 @@ type ReadOption func(*pb.GetRequest)
 func After(token string) ReadOption {
 	return func(r *pb.GetRequest) { r.After = guard(r.After, token) }
 }
+
+// Latest reflects every write that anybody had acknowledged before the read began. It is off by default, since the read
+// then needs a quorum of the owner's region, and fails where that cannot be reached. Use it in a worker that has no
+// token. See journal/decisions/latest-and-snapshot-reads.md.
+func Latest() ReadOption { return func(r *pb.GetRequest) { r.Latest = true } }
 
 func applyReadOptions(r *pb.GetRequest, options []ReadOption) error {
 	for _, option := range options {

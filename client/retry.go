@@ -25,7 +25,7 @@ func traitsOf(r *pb.Request) traits {
 		roams:         of.Has(pb.Roaming) && !r.Far, // The other region's other region is this one.
 		staysOnceSent: of.Has(pb.StayingOnceSent),
 		patient:       of.Has(pb.Patient),
-		prompt:        r.GetGet() != nil && r.Token() == "",
+		prompt:        r.GetGet() != nil && r.Token() == "" && !of.Has(pb.AtOwner),
 		diagnostic:    of.Has(pb.Diagnostic),
 	}
 }

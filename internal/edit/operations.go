@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"slices"
 	"strconv"
+
+	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
 // find returns the place of a value. RFC 6901 has a pointer fail at a name that is not unique.
@@ -11,7 +13,7 @@ func (p *place) find(pointer string, along path) (*place, error) {
 	for _, name := range along {
 		p = p.within[name]
 		if p.in == nil {
-			return nil, fmt.Errorf("has nothing at %.100q", pointer)
+			return nil, Failf(pb.ReasonMissing, "has nothing at %.100q", pointer)
 		}
 		if p.repeated {
 			return nil, errRepeated(name)
@@ -21,7 +23,7 @@ func (p *place) find(pointer string, along path) (*place, error) {
 }
 
 func errRepeated(name string) error {
-	return fmt.Errorf("has the name %.100q twice in one object; put the document with only one", name)
+	return Failf(pb.ReasonType, "has the name %.100q twice in one object; put the document with only one", name)
 }
 
 // judge returns why a condition does not hold of the document at this place, or nil.
@@ -29,10 +31,10 @@ func (p *place) judge(conditions []condition) error {
 	for _, c := range conditions {
 		at, err := p.find(c.pointer, c.path)
 		if err != nil {
-			return err
+			return Failf(pb.ReasonIf, "%v", err)
 		}
 		if !at.equals(c.holds) {
-			return fmt.Errorf(`has another value at %.100q than "if" asks for`, c.pointer)
+			return Failf(pb.ReasonIf, `has another value at %.100q than "if" asks for`, c.pointer)
 		}
 	}
 	return nil
@@ -66,20 +68,20 @@ func (p *place) add(op *Op) error {
 	}
 	was, err := strconv.ParseInt(string(at.text[:min(len(at.text), longerThanAnyInteger)]), 10, 64)
 	if err != nil {
-		return fmt.Errorf("has no 64-bit integer at %.100q", add.Path)
+		return Failf(pb.ReasonType, "has no 64-bit integer at %.100q", add.Path)
 	}
 	sum := was + add.By
-	var outcome string
+	var reason, outcome string
 	switch {
 	case (sum > was) != (add.By > 0):
-		outcome = "overflow 64 bits"
+		reason, outcome = pb.ReasonOverflow, "overflow 64 bits"
 	case add.Min != nil && sum < *add.Min:
-		outcome = fmt.Sprint("leave less than the min of ", *add.Min)
+		reason, outcome = pb.ReasonMin, fmt.Sprint("leave less than the min of ", *add.Min)
 	case add.Max != nil && sum > *add.Max:
-		outcome = fmt.Sprint("leave more than the max of ", *add.Max)
+		reason, outcome = pb.ReasonMax, fmt.Sprint("leave more than the max of ", *add.Max)
 	}
 	if outcome != "" {
-		return fmt.Errorf("has %d at %.100q, and to add %d would %s", was, add.Path, add.By, outcome)
+		return Failf(reason, "has %d at %.100q, and to add %d would %s", was, add.Path, add.By, outcome)
 	}
 	op.Sum = &sum
 	if sum == was {

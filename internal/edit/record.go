@@ -3,8 +3,9 @@ package edit
 import (
 	"bytes"
 	"cmp"
-	"errors"
 	"slices"
+
+	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
 // Record is a commit's operations on one key, in order.
@@ -18,7 +19,7 @@ type Record struct {
 }
 
 // ErrAbsent is the failure of an operation that needs its record.
-var ErrAbsent = errors.New("does not exist")
+var ErrAbsent = Failf(pb.ReasonMissing, "does not exist")
 
 // LastChange returns the last operation that is no check, or nil if the commit does not write the record.
 func (r *Record) LastChange() *Op {

@@ -337,7 +337,9 @@ type FailedOp struct {
 	// In the status of a unary call, which has little room, the last of many have no key.
 	Key string `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
 	// The record's, or empty if there is no record. See etags_omitted.
-	Etag          string `protobuf:"bytes,3,opt,name=etag,proto3" json:"etag,omitempty"`
+	Etag string `protobuf:"bytes,3,opt,name=etag,proto3" json:"etag,omitempty"`
+	// Why: "etag", "if", "min", "max", "missing", "type", "overflow" or "unique". Where the key is left out, so may this be.
+	Reason        string `protobuf:"bytes,4,opt,name=reason,proto3" json:"reason,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -389,6 +391,13 @@ func (x *FailedOp) GetKey() string {
 func (x *FailedOp) GetEtag() string {
 	if x != nil {
 		return x.Etag
+	}
+	return ""
+}
+
+func (x *FailedOp) GetReason() string {
+	if x != nil {
+		return x.Reason
 	}
 	return ""
 }
@@ -1383,7 +1392,9 @@ type GetRequest struct {
 	// Read at or after this token.
 	After *string `protobuf:"bytes,3,opt,name=after,proto3,oneof" json:"after,omitempty"`
 	// How long to wait for it. Zero means one second.
-	WaitMs        uint32 `protobuf:"varint,4,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"`
+	WaitMs uint32 `protobuf:"varint,4,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"`
+	// Reflect every write that was acknowledged before the read began. It is refused if the tenant's owner cannot be asked.
+	Latest        bool `protobuf:"varint,5,opt,name=latest,proto3" json:"latest,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1444,6 +1455,13 @@ func (x *GetRequest) GetWaitMs() uint32 {
 		return x.WaitMs
 	}
 	return 0
+}
+
+func (x *GetRequest) GetLatest() bool {
+	if x != nil {
+		return x.Latest
+	}
+	return false
 }
 
 type GetResponse struct {
@@ -1541,6 +1559,7 @@ type GetManyRequest struct {
 	// As in GetRequest.
 	After         *string `protobuf:"bytes,3,opt,name=after,proto3,oneof" json:"after,omitempty"`
 	WaitMs        uint32  `protobuf:"varint,4,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"`
+	Latest        bool    `protobuf:"varint,5,opt,name=latest,proto3" json:"latest,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1601,6 +1620,13 @@ func (x *GetManyRequest) GetWaitMs() uint32 {
 		return x.WaitMs
 	}
 	return 0
+}
+
+func (x *GetManyRequest) GetLatest() bool {
+	if x != nil {
+		return x.Latest
+	}
+	return false
 }
 
 type GetManyResponse struct {
@@ -1899,7 +1925,11 @@ type ListRequest struct {
 	Start *string `protobuf:"bytes,7,opt,name=start,proto3,oneof" json:"start,omitempty"`
 	End   *string `protobuf:"bytes,8,opt,name=end,proto3,oneof" json:"end,omitempty"`
 	// The greatest key comes first.
-	Reverse       bool `protobuf:"varint,9,opt,name=reverse,proto3" json:"reverse,omitempty"`
+	Reverse bool `protobuf:"varint,9,opt,name=reverse,proto3" json:"reverse,omitempty"`
+	// As in GetRequest. In a snapshot it holds for the first page.
+	Latest bool `protobuf:"varint,10,opt,name=latest,proto3" json:"latest,omitempty"`
+	// All the pages are as of one write. A cursor that was left too long is refused as trimmed.
+	Snapshot      bool `protobuf:"varint,11,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1993,6 +2023,20 @@ func (x *ListRequest) GetEnd() string {
 func (x *ListRequest) GetReverse() bool {
 	if x != nil {
 		return x.Reverse
+	}
+	return false
+}
+
+func (x *ListRequest) GetLatest() bool {
+	if x != nil {
+		return x.Latest
+	}
+	return false
+}
+
+func (x *ListRequest) GetSnapshot() bool {
+	if x != nil {
+		return x.Snapshot
 	}
 	return false
 }
@@ -2700,11 +2744,12 @@ const file_homeportv1_data_proto_rawDesc = "" +
 	"\x06failed\x18\n" +
 	" \x03(\v2\x15.homeport.v1.FailedOpR\x06failed\x12$\n" +
 	"\retags_omitted\x18\xad\a \x01(\rR\fetagsOmitted\x12 \n" +
-	"\vunconfirmed\x18( \x01(\bR\vunconfirmed\"@\n" +
+	"\vunconfirmed\x18( \x01(\bR\vunconfirmed\"X\n" +
 	"\bFailedOp\x12\x0e\n" +
 	"\x02op\x18\x01 \x01(\rR\x02op\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x12\n" +
-	"\x04etag\x18\x03 \x01(\tR\x04etag\"\x8b\x04\n" +
+	"\x04etag\x18\x03 \x01(\tR\x04etag\x12\x16\n" +
+	"\x06reason\x18\x04 \x01(\tR\x06reason\"\x8b\x04\n" +
 	"\x06Tenant\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12'\n" +
 	"\x04home\x18\x02 \x01(\x0e2\x13.homeport.v1.RegionR\x04home\x12)\n" +
@@ -2800,13 +2845,14 @@ const file_homeportv1_data_proto_rawDesc = "" +
 	"\x03seq\x18\x03 \x01(\x04R\x03seq\x12\x12\n" +
 	"\x04etag\x18\x04 \x01(\tR\x04etag\x12\x12\n" +
 	"\x04span\x18\x05 \x01(\x06R\x04span\x12/\n" +
-	"\aresults\x18\x06 \x03(\v2\x15.homeport.v1.OpResultR\aresults\"t\n" +
+	"\aresults\x18\x06 \x03(\v2\x15.homeport.v1.OpResultR\aresults\"\x8c\x01\n" +
 	"\n" +
 	"GetRequest\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x19\n" +
 	"\x05after\x18\x03 \x01(\tH\x00R\x05after\x88\x01\x01\x12\x17\n" +
-	"\await_ms\x18\x04 \x01(\rR\x06waitMsB\b\n" +
+	"\await_ms\x18\x04 \x01(\rR\x06waitMs\x12\x16\n" +
+	"\x06latest\x18\x05 \x01(\bR\x06latestB\b\n" +
 	"\x06_after\"\x97\x01\n" +
 	"\vGetResponse\x12\x14\n" +
 	"\x05value\x18\x01 \x01(\fR\x05value\x12\x12\n" +
@@ -2814,12 +2860,13 @@ const file_homeportv1_data_proto_rawDesc = "" +
 	"\x05token\x18\x03 \x01(\tR\x05token\x12\x10\n" +
 	"\x03seq\x18\x04 \x01(\x04R\x03seq\x12\x14\n" +
 	"\x05epoch\x18\x05 \x01(\x04R\x05epoch\x12 \n" +
-	"\vunconfirmed\x18( \x01(\bR\vunconfirmed\"z\n" +
+	"\vunconfirmed\x18( \x01(\bR\vunconfirmed\"\x92\x01\n" +
 	"\x0eGetManyRequest\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x12\n" +
 	"\x04keys\x18\x02 \x03(\tR\x04keys\x12\x19\n" +
 	"\x05after\x18\x03 \x01(\tH\x00R\x05after\x88\x01\x01\x12\x17\n" +
-	"\await_ms\x18\x04 \x01(\rR\x06waitMsB\b\n" +
+	"\await_ms\x18\x04 \x01(\rR\x06waitMs\x12\x16\n" +
+	"\x06latest\x18\x05 \x01(\bR\x06latestB\b\n" +
 	"\x06_after\"\x9c\x01\n" +
 	"\x0fGetManyResponse\x12)\n" +
 	"\x05items\x18\x01 \x03(\v2\x13.homeport.v1.RecordR\x05items\x12\x14\n" +
@@ -2847,7 +2894,7 @@ const file_homeportv1_data_proto_rawDesc = "" +
 	"\x05token\x18\x04 \x01(\tR\x05token\x12\x14\n" +
 	"\x05epoch\x18\x05 \x01(\x04R\x05epoch\x12\x10\n" +
 	"\x03seq\x18\x06 \x01(\x04R\x03seq\x12\x14\n" +
-	"\x05ahead\x18\a \x03(\tR\x05ahead\"\x87\x02\n" +
+	"\x05ahead\x18\a \x03(\tR\x05ahead\"\xbb\x02\n" +
 	"\vListRequest\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x16\n" +
 	"\x06prefix\x18\x02 \x01(\tR\x06prefix\x12\x16\n" +
@@ -2857,7 +2904,10 @@ const file_homeportv1_data_proto_rawDesc = "" +
 	"\await_ms\x18\x06 \x01(\rR\x06waitMs\x12\x19\n" +
 	"\x05start\x18\a \x01(\tH\x01R\x05start\x88\x01\x01\x12\x15\n" +
 	"\x03end\x18\b \x01(\tH\x02R\x03end\x88\x01\x01\x12\x18\n" +
-	"\areverse\x18\t \x01(\bR\areverseB\b\n" +
+	"\areverse\x18\t \x01(\bR\areverse\x12\x16\n" +
+	"\x06latest\x18\n" +
+	" \x01(\bR\x06latest\x12\x1a\n" +
+	"\bsnapshot\x18\v \x01(\bR\bsnapshotB\b\n" +
 	"\x06_afterB\b\n" +
 	"\x06_startB\x06\n" +
 	"\x04_end\"\\\n" +

@@ -36,6 +36,10 @@ func (r *Request) Moment() Moment {
 	if q := r.GetSnapshot(); q != nil {
 		return ParseMoment(q.GetMoment())
 	}
+	if q := r.GetList(); q.GetSnapshot() {
+		cursor, _ := ParseListCursor(q.Cursor)
+		return ParseMoment(cursor.Moment)
+	}
 	if q := r.GetShardChanges(); q != nil {
 		return ParseMoment(q.Place.GetWalk().GetMoment())
 	}

@@ -12,8 +12,8 @@ import (
 // Writes reports whether a request may change anything, so that its refusal has an outcome.
 func (r *Request) Writes() bool { return r.Traits().Has(Writing) }
 
-// ReadsRecords reports whether a request is a get, a get of many, or a list.
-func (r *Request) ReadsRecords() bool { return r.Traits().Has(OfRecords) }
+// ReadsRecords reports whether a request is a get, a get of many or a list that any current replica can answer at once.
+func (r *Request) ReadsRecords() bool { return r.Traits()&(OfRecords|AtOwner|AtMoment) == OfRecords }
 
 // RecordsAsked returns a list's limit, or how many keys a get of many has. It is zero for any other request.
 func (r *Request) RecordsAsked() int {
@@ -36,6 +36,9 @@ func (r *Request) MayAskFar() bool {
 func (r *Request) Token() string {
 	if q := r.GetSnapshot(); q != nil {
 		return cmp.Or(r.Moment().Token, q.GetAfter())
+	}
+	if r.GetList().GetSnapshot() {
+		return cmp.Or(r.Moment().Token, r.GetList().GetAfter())
 	}
 	return cmp.Or(r.GetGet().GetAfter(), r.GetList().GetAfter(), r.GetGetMany().GetAfter(), r.GetGetTenant().GetAfter())
 }

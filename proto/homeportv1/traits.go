@@ -40,8 +40,12 @@ const (
 	AppliedOnce
 	// Unrepeatable may do more if it is sent twice than if it is sent once.
 	Unrepeatable
-	// OfRecords reads records, and any replica that is current may answer it, in either region.
+	// OfRecords reads records. A region that cannot answer it may pass it on to the other.
 	OfRecords
+	// AtOwner reflects every write that was acknowledged before it began, so only the tenant's owner may answer it.
+	AtOwner
+	// AtMoment is a page of a snapshot, whose moment one node holds.
+	AtMoment
 	// Paged has an answer that may be megabytes of documents.
 	Paged
 	// WithDocuments has an answer with documents, even if the request names no tenant.
@@ -98,11 +102,11 @@ func (r *Request) row() (Traits, string) {
 	switch b := r.GetBody().(type) {
 	// Of one tenant.
 	case *Request_Get:
-		return read, b.Get.GetTenant()
+		return read | AtOwner.when(b.Get.GetLatest()), b.Get.GetTenant()
 	case *Request_GetMany:
-		return read | Paged, b.GetMany.GetTenant()
+		return read | Paged | AtOwner.when(b.GetMany.GetLatest()), b.GetMany.GetTenant()
 	case *Request_List:
-		return read | Paged, b.List.GetTenant()
+		return read | Paged | listTraits(b.List.GetLatest(), b.List.GetSnapshot(), b.List.GetCursor()), b.List.GetTenant()
 	case *Request_Snapshot:
 		return read&^OfRecords | Paged, b.Snapshot.GetTenant()
 	case *Request_GetTenant: // The other region's latest is not this one's.
@@ -177,12 +181,22 @@ func (r *Request) row() (Traits, string) {
 	return 0, ""
 }
 
+// listTraits are those that a list has by its options. A snapshot's later pages are as new as its first.
+func listTraits(latest, snapshot bool, cursor string) Traits {
+	return AtMoment.when(snapshot) | AtOwner.when(latest && (!snapshot || cursor == ""))
+}
+
 // NewFeature names something in a request that needs this release's newest feature level, or returns "". A node refuses
 // such a request until the cluster's upgrade is finished.
 func (r *Request) NewFeature() string {
 	commit := r.GetCommit()
-	if commit.GetSafe() {
+	switch traits := r.Traits(); {
+	case commit.GetSafe():
 		return "the durability safe"
+	case traits.Has(AtOwner):
+		return "a read with latest"
+	case traits.Has(AtMoment):
+		return "a list with snapshot"
 	}
 	for _, op := range commit.GetOps() {
 		if !PlainName(op.Key) {

@@ -40,7 +40,7 @@ reads standard input. With --json it also prints each operation's result.`,
 		write, err := s.Client.Commit(s.Ctx, args[0], commit.Ops, chosen...)
 		refusal, _ = errors.AsType[*pb.Error](err)
 		for _, failed := range refusal.GetFailed() {
-			s.Note("Operation %d fails on %s.", failed.Op, pb.PrintableKey(failed.Key))
+			s.Note("Operation %d fails on %s (%s).", failed.Op, pb.PrintableKey(failed.Key), failed.Reason)
 		}
 		return saved(s, write, err)
 	})

@@ -18,7 +18,7 @@ func GetCommand() *cobra.Command {
 		Use:   "get TENANT KEY...",
 		Short: "Print a record, or several as of one moment",
 		Long: `Prints the document, with exactly its bytes unless that is to a terminal; --json adds its ETag and a
-token. A read may be a moment old, unless --after gives it the token of a write.
+token. A read may be a moment old, unless it has --latest, or --after gives it the token of a write.
 With several keys it prints a row for each, and all are as of one write of the tenant.`,
 		Example: `  homeport get acme order-1
   homeport get acme order-1 stock:a stock:b --json
@@ -26,11 +26,14 @@ With several keys it prints a row for each, and all are as of one write of the t
 		Args:              cobra.MinimumNArgs(2),
 		ValidArgsFunction: session.CompleteTenant,
 	}
-	after := afterFlag(command)
+	after, latest := afterFlag(command), latestFlag(command)
 	return session.Remote(command, func(s *session.Session, args []string) error {
 		var options []client.ReadOption
 		if *after != "" {
 			options = append(options, client.After(*after))
+		}
+		if *latest {
+			options = append(options, client.Latest())
 		}
 		if len(args) > 2 {
 			return printMany(s, args[0], args[1:], options)
@@ -67,4 +70,8 @@ func isTerminal(w io.Writer) bool {
 
 func afterFlag(command *cobra.Command) *string {
 	return command.Flags().String("after", "", "read at or after the write with this `token`")
+}
+
+func latestFlag(command *cobra.Command) *bool {
+	return command.Flags().Bool("latest", false, "show every write that has been acknowledged, or fail")
 }

@@ -15,13 +15,14 @@ func ListCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "list TENANT [PREFIX]",
 		Short: "List a tenant's records in key order",
-		Long:  `Long documents are cut short, except with --json. For all records as of one moment, see "homeport export".`,
+		Long:  `Long documents are cut short, except with --json.`,
 		Example: "  homeport list acme\n  homeport list acme order- --json\n" +
 			"  homeport list acme --start order-100 --end order-200 --reverse --limit 20",
 		Args:              cobra.RangeArgs(1, 2),
 		ValidArgsFunction: session.CompleteTenant,
 	}
-	after := afterFlag(command)
+	after, latest := afterFlag(command), latestFlag(command)
+	snapshot := command.Flags().Bool("snapshot", false, "show all the records as of one write")
 	start := command.Flags().String("start", "", "only this `key` and greater ones")
 	end := command.Flags().String("end", "", "only those less than this `key`")
 	reverse := command.Flags().Bool("reverse", false, "the greatest key first")
@@ -29,6 +30,7 @@ func ListCommand() *cobra.Command {
 	return session.Remote(command, func(s *session.Session, args []string) error {
 		request := &pb.ListRequest{
 			Tenant: args[0], After: pb.NilIfEmpty(*after), Start: pb.NilIfEmpty(*start), End: pb.NilIfEmpty(*end), Reverse: *reverse,
+			Latest: *latest, Snapshot: *snapshot,
 		}
 		if len(args) == 2 {
 			request.Prefix = args[1]

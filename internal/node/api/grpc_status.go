@@ -58,7 +58,8 @@ const (
 )
 
 // abridged returns a refusal that fits. It gives up the end of the detail, then the keys of the operations that
-// failed, which the caller has, and then the last ETags. It still has the number of each operation.
+// failed, which the caller has, then their reasons, and then the last ETags.
+// It still has the number of each operation.
 func abridged(refusal *pb.Error) *pb.Error {
 	if excess(refusal) <= 0 {
 		return refusal
@@ -68,6 +69,7 @@ func abridged(refusal *pb.Error) *pb.Error {
 		refusal.Detail = strings.ToValidUTF8(refusal.Detail[:shortDetail], "") + "..."
 	}
 	omit(refusal, func(failed *pb.FailedOp) { failed.Key = "" })
+	omit(refusal, func(failed *pb.FailedOp) { failed.Reason = "" })
 	refusal.EtagsOmitted = omit(refusal, func(failed *pb.FailedOp) { failed.Etag = "" })
 	return refusal
 }

@@ -320,7 +320,7 @@ func (d *dispatcher) end(j *job, response *pb.Response) {
 	if e := response.GetError(); e.GetCode() == pb.Code_CODE_OWNER_UNREACHABLE || e.GetCode() == pb.Code_CODE_FENCED || e.GetCode() == pb.Code_CODE_NOT_CAUGHT_UP {
 		e.LinkCut = d.lease.Standing().LinkCut
 	}
-	if !j.changes() && j.source == client {
+	if !j.changes() && j.source == client && !j.GetRequest().Traits().Has(pb.AtOwner) { // That one's owner had a lease.
 		response.Unconfirmed = response.Unconfirmed || d.fence.Unconfirmed()
 	}
 	if j.counted {

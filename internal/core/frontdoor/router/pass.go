@@ -100,7 +100,7 @@ func (r *relay) ask(j *job, local *shard.Shard, to machine.Peer) {
 func (j *job) hopDeadline(now machine.Instant) (_ machine.Instant, grace time.Duration) {
 	switch request := j.GetRequest(); {
 	case request == nil || request.Scans() || j.isOrder() || !j.repeatable():
-	case request.GetSnapshot() != nil, request.GetShardChanges().GetPlace().GetWalk() != nil:
+	case request.GetSnapshot() != nil, request.Traits().Has(pb.AtMoment), request.GetShardChanges().GetPlace().GetWalk() != nil:
 		return min(j.deadline, now.Add(snapshotHopTimeout)), 0
 	case !request.Writes():
 		return min(j.deadline, max(now, j.began.Add(tokenWait(request))).Add(hopTimeout)), 0

@@ -42,6 +42,9 @@ func (r *reader) read(j *job) {
 		j.Floor = r.relay.floors[j.Group]
 		j.Latest = j.Latest || j.Floor == 0
 		r.relay.pass(j, nil, errNotHere(j))
+	case r.remote.askHolder(j):
+	case j.GetRequest().Traits().Has(pb.AtOwner):
+		r.readAtOwner(j, s)
 	case j.GetRequest().GetDigest().GetReplicas():
 		r.compareReplicas(j, s)
 	case j.GetRequest().Latest() || j.source != client && (j.Latest || s.AppliedIndex() < j.Floor):
@@ -101,7 +104,10 @@ func (r *reader) readHere(j *job, s *shard.Shard) {
 		r.passFromBehind(j, s)
 		return
 	}
-	if j.source == remoteRegion {
+	if j.source != remoteRegion && j.GetRequest().Traits().Has(pb.AtOwner) && !r.ownsLatest(j, s) {
+		return
+	}
+	if j.source == remoteRegion && !r.remote.holdsMoment(j) {
 		tenant := j.GetRequest().Tenant()
 		owner, _, cached := s.Owner(tenant)
 		if !cached && s.Status().Ready {
@@ -212,6 +218,10 @@ func (r *reader) queueRead(j *job, s *shard.Shard) {
 	done := func() {
 		response, answer := found.response, found.answer
 		response.Unconfirmed = !r.fence.granted(s) || !r.fence.covers(found.terms, r.fence.lease.Standing())
+		if response.Unconfirmed && request.Traits().Has(pb.AtOwner) {
+			r.refuseUnleased(j)
+			return
+		}
 		if response.Unconfirmed && deniesCaller(response) {
 			response, answer = pb.Errorf(pb.Code_CODE_NOT_CAUGHT_UP, "%s may have been taken over, so cannot say whose the tenant is; try again, or read in %s",
 				r.region.Name(), r.region.Other().Name()).Response(), reads.Unfit

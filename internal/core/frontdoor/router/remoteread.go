@@ -6,6 +6,7 @@ import (
 
 	"tidewell.dev/homeport/internal/core/frontdoor/quota"
 	"tidewell.dev/homeport/internal/core/frontdoor/router/routerpb"
+	"tidewell.dev/homeport/internal/core/region/directory"
 	"tidewell.dev/homeport/internal/core/region/lease"
 	"tidewell.dev/homeport/internal/core/shard"
 	"tidewell.dev/homeport/internal/core/shard/mirror"
@@ -31,10 +32,11 @@ const (
 
 // remoteReads passes reads on to the other region, and decides which of that region's reads this one may answer.
 type remoteReads struct {
-	m      machine.Machine
-	region pb.Region
-	lease  lease.Holder
-	mirror *mirror.Mirror
+	m         machine.Machine
+	region    pb.Region
+	lease     lease.Holder
+	mirror    *mirror.Mirror
+	directory *directory.Service
 
 	local *localReplicas
 	fence *fence
@@ -72,7 +74,7 @@ func remoteWeight(request *pb.Request) int {
 // other's leaders. Their answers would then come too late to count, so no floor would be set and it would never end.
 func (r *remoteReads) passRemote(j *job, why *pb.Response) bool {
 	if j.source != client || j.remoteHops > 0 || r.floors[j.Group] != 0 {
-		return r.askRemote(j, why, func(*routerpb.Answer) {})
+		return r.askRemote(j, why, nil)
 	}
 	group, actor := j.Group, j.Actor
 	if waiting, seeking := r.seeking[group]; seeking {
@@ -100,14 +102,14 @@ func (r *remoteReads) soughtFloor(group uint32, actor string, a *routerpb.Answer
 	for _, j := range waiting {
 		switch {
 		case j.answered():
-		case a.GetNotOwner() && r.askRemote(j, j.fallback, func(*routerpb.Answer) {}): // the leader keeps up, and may refuse each
+		case a.GetNotOwner() && r.askRemote(j, j.fallback, nil): // the leader keeps up, and may refuse each
 		case !r.passRemote(j, j.fallback):
 			r.jobs.advance(j)
 		}
 	}
 }
 
-// askRemote makes one attempt, if it may, and calls ended after that has been dealt with.
+// askRemote makes one attempt, if it may, and calls ended, unless it is nil, after that has been dealt with.
 func (r *remoteReads) askRemote(j *job, why *pb.Response, ended func(*routerpb.Answer)) bool {
 	weight := quota.Holding{Account: j.account, Bytes: remoteWeight(j.GetRequest())}
 	if weight.Bytes == 0 || j.source == remoteRegion || j.remoteHops >= remoteAttempts || !r.out.Fits(weight) {
@@ -130,6 +132,9 @@ func (r *remoteReads) askRemote(j *job, why *pb.Response, ended func(*routerpb.A
 		j.remoteReplica = 1 + r.turn%(len(replicas)-1) // the leader has enough to do
 	}
 	to, latest := replicas[j.remoteReplica%len(replicas)], q.Latest
+	if holder := r.remoteHolder(j); holder != nil {
+		to = holder.Peer
+	}
 	j.remoteReplica++
 	j.fallback = why
 	j.remoteHops++
@@ -140,7 +145,9 @@ func (r *remoteReads) askRemote(j *job, why *pb.Response, ended func(*routerpb.A
 			r.mirror.RemoteReadUnanswered()
 		}
 		r.passedRemote(j, latest, a)
-		ended(a)
+		if ended != nil {
+			ended(a)
+		}
 	})
 	return true
 }

@@ -163,7 +163,7 @@ func New(m machine.Machine, shards int, parts Parts) *Router {
 		line: call.NewLine(m, machine.TopicRemoteView, r.showRemote),
 	}
 	r.remote = remoteReads{
-		m: m, region: r.region, lease: r.Lease, mirror: r.Mirror,
+		m: m, region: r.region, lease: r.Lease, mirror: r.Mirror, directory: r.Directory,
 		local: &r.local, fence: &r.fence, jobs: &r.jobs,
 		line: call.NewLine(m, machine.TopicRemoteRead, r.serveRemoteRead), floors: make([]uint64, shards),
 		seeking: map[uint32][]*job{}, out: quota.NewMemory(mostRemoteWeight),

@@ -6,6 +6,7 @@ import (
 
 	"tidewell.dev/homeport/internal/core/shard/rules"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
+	"tidewell.dev/homeport/internal/edit"
 	"tidewell.dev/homeport/internal/limits"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
@@ -75,8 +76,8 @@ func failedAsSent(sent []*pb.Op, condensed []*pb.FailedOp) (failed []*pb.FailedO
 	}
 	for i, op := range sent {
 		etag, found := etags[op.Key]
-		if found && rules.UnmetBy(op, etag != "", func() string { return etag }) != nil {
-			failed = append(failed, &pb.FailedOp{Op: uint32(i), Key: strings.Clone(op.Key), Etag: etag})
+		if why := rules.UnmetBy(op, etag != "", func() string { return etag }); found && why != nil {
+			failed = append(failed, &pb.FailedOp{Op: uint32(i), Key: strings.Clone(op.Key), Etag: etag, Reason: edit.ReasonOf(why)})
 		}
 	}
 	return failed

@@ -4,6 +4,7 @@ import (
 	"tidewell.dev/homeport/internal/core/shard/apply"
 	"tidewell.dev/homeport/internal/core/shard/cache"
 	"tidewell.dev/homeport/internal/core/shard/keyspace"
+	"tidewell.dev/homeport/internal/core/storage"
 	"tidewell.dev/homeport/internal/core/storage/compression"
 	"tidewell.dev/homeport/internal/limits"
 	pb "tidewell.dev/homeport/proto/homeportv1"
@@ -24,13 +25,16 @@ func (r *Reading) AfterOneWrite(name string, t *cache.TenantEntry, shown *keyspa
 	return shown
 }
 
-func (r *Reading) listRecords(q *pb.ListRequest) *pb.Response {
+func (r *Reading) listRecords(q *pb.ListRequest, scope *pb.TenantScope) *pb.Response {
+	if q.Snapshot {
+		return r.listSnapshot(q, scope)
+	}
 	t, shown, e := r.Admit(q.Tenant, q.GetAfter())
 	if e != nil {
 		return e.Response()
 	}
 	var list *pb.ListResponse
-	shown = r.AfterOneWrite(q.Tenant, t, shown, func() { list = r.pageOfRecords(q) })
+	shown = r.AfterOneWrite(q.Tenant, t, shown, func() { list = r.pageOfRecords(q, r.From, "") })
 	list.Epoch, list.Seq = shown.Epoch, shown.Seq
 	list.Token = r.token(q.Tenant, shown)
 	return &pb.Response{Body: &pb.Response_List{List: list}}
@@ -52,18 +56,19 @@ func spanOf(q *pb.ListRequest) (first, end string) {
 	return first, max(first, end)
 }
 
-func (r *Reading) pageOfRecords(q *pb.ListRequest) *pb.ListResponse {
+// pageOfRecords takes the moment of a snapshot, or "".
+func (r *Reading) pageOfRecords(q *pb.ListRequest, from storage.Reader, moment string) *pb.ListResponse {
 	room := apply.NewPage(q.Limit)
 	list := &pb.ListResponse{Items: make([]*pb.Record, 0, min(room.Items, sharedRecords))}
 	skip := len(r.Record(q.Tenant, ""))
-	scan := r.From.Scan
+	scan := from.Scan
 	if q.Reverse {
-		scan = r.From.ScanBackward
+		scan = from.ScanBackward
 	}
 	first, end := spanOf(q)
 	r.Check(scan(r.Record(q.Tenant, first), r.Record(q.Tenant, end), func(key, stored []byte) bool {
 		if !room.TakeWhole(shownSize(key, stored)) {
-			list.Next = pb.ListCursor{Key: string(key[skip:])}.String()
+			list.Next = pb.ListCursor{Key: string(key[skip:]), Moment: moment}.String()
 			return false
 		}
 		list.Items = append(list.Items, r.describeRecord(q.Tenant, r.text(key[skip:]), r.shown(key, stored)))

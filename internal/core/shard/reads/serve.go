@@ -34,7 +34,7 @@ func (r *Reading) serve(request *pb.Request) *pb.Response {
 	case *pb.Request_Get:
 		return r.weighRecords(r.getRecord(body.Get))
 	case *pb.Request_List:
-		return r.weighRecords(r.listRecords(body.List))
+		return r.weighRecords(r.listRecords(body.List, request.Scope))
 	case *pb.Request_GetMany:
 		return r.weighRecords(r.getMany(body.GetMany))
 	case *pb.Request_Snapshot:

@@ -20,40 +20,80 @@ const (
 	indexPagesAPart = 2
 )
 
+// snapshotAsked is what a request says of the snapshot that it reads.
+type snapshotAsked struct {
+	tenant string
+	// after is the token for a first page, and moment is what every later page is read at.
+	after, moment string
+	scope         *pb.TenantScope
+}
+
+// pageAt reads one page from a store that stands still, and reports whether more will be asked for.
+type pageAt func(store *storage.Snapshot, shown *keyspace.Row, moment string) (more bool)
+
 // readSnapshot gives a page of a tenant's records, as they were after one write.
 func (r *Reading) readSnapshot(q *pb.SnapshotRequest, scope *pb.TenantScope) *pb.Response {
-	token := pb.ParseMoment(q.GetMoment()).Token
-	_, reached, e := r.Admit(q.Tenant, cmp.Or(token, q.GetAfter()))
+	var page *pb.SnapshotResponse
+	asked := snapshotAsked{tenant: q.Tenant, after: q.GetAfter(), moment: q.GetMoment(), scope: scope}
+	e := r.atMoment(asked, func(store *storage.Snapshot, shown *keyspace.Row, moment string) bool {
+		page = r.pageOfSnapshot(q, store, shown)
+		page.Moment = moment
+		return page.Next != "" || q.Hold
+	})
+	if e != nil {
+		return e.Response()
+	}
+	return &pb.Response{Body: &pb.Response_Snapshot{Snapshot: page}}
+}
+
+// listSnapshot gives a page of a list whose cursors carry its moment.
+func (r *Reading) listSnapshot(q *pb.ListRequest, scope *pb.TenantScope) *pb.Response {
+	var list *pb.ListResponse
+	cursor, _ := pb.ParseListCursor(q.Cursor)
+	asked := snapshotAsked{tenant: q.Tenant, after: q.GetAfter(), moment: cursor.Moment, scope: scope}
+	e := r.atMoment(asked, func(store *storage.Snapshot, shown *keyspace.Row, moment string) bool {
+		list = r.pageOfRecords(q, store, moment)
+		list.Epoch, list.Seq, list.Token = shown.Epoch, shown.Seq, r.token(q.Tenant, shown)
+		return list.Next != ""
+	})
+	if e != nil {
+		return e.Response()
+	}
+	return &pb.Response{Body: &pb.Response_List{List: list}}
+}
+
+// atMoment has a page read at a snapshot's moment, or begins the snapshot.
+func (r *Reading) atMoment(q snapshotAsked, read pageAt) *pb.Error {
+	token := pb.ParseMoment(q.moment).Token
+	_, reached, e := r.Admit(q.tenant, cmp.Or(token, q.after))
 	switch {
 	case e != nil:
-		return e.Response()
+		return e
 	case token == "":
-		return r.beginSnapshot(q, scope != nil)
+		return r.beginSnapshot(q, read)
 	}
-	if held := r.shard.Moments.borrow(r.momentName(q.Tenant, token)); held != nil {
+	if held := r.shard.Moments.borrow(r.momentName(q.tenant, token)); held != nil {
 		defer r.shard.Moments.giveBack(held)
 		if held.row.Identity() != reached.Identity() || held.row.FirstEpoch != reached.FirstEpoch {
-			return momentGone().Response()
+			return momentGone()
 		}
-		return snapshotResponse(r.pageOfSnapshot(q, held.store, held.row))
+		read(held.store, held.row, q.moment)
+		return nil
 	}
 	// Any replica will do for a tenant that has not been written since.
 	store := r.shard.Group.Store().Snapshot()
 	defer store.Close()
-	shown := r.rowIn(store, q.Tenant)
-	if p, _ := ownership.ParseToken(q.Tenant, token); p.Origin != shown.LastOrigin || p.Offset != shown.LastOffset {
-		return momentGone().Response()
+	shown := r.rowIn(store, q.tenant)
+	if p, _ := ownership.ParseToken(q.tenant, token); p.Origin != shown.LastOrigin || p.Offset != shown.LastOffset {
+		return momentGone()
 	}
-	return snapshotResponse(r.pageOfSnapshot(q, store, shown))
+	read(store, shown, q.moment)
+	return nil
 }
 
 func momentGone() *pb.Error {
 	return pb.Errorf(pb.Code_CODE_TRIMMED,
 		"the tenant has been written since that moment, which is no longer held here; begin again without it")
-}
-
-func snapshotResponse(page *pb.SnapshotResponse) *pb.Response {
-	return &pb.Response{Body: &pb.Response_Snapshot{Snapshot: page}}
 }
 
 func (r *Reading) momentName(tenant, token string) momentName {
@@ -67,38 +107,38 @@ func (r *Reading) rowIn(store *storage.Snapshot, tenant string) *keyspace.Row {
 }
 
 // beginSnapshot gives the first page, and holds its moment if there are more.
-func (r *Reading) beginSnapshot(q *pb.SnapshotRequest, scoped bool) *pb.Response {
+func (r *Reading) beginSnapshot(q snapshotAsked, read pageAt) *pb.Error {
 	store, kept := r.shard.Group.Store().Snapshot(), false
 	defer func() {
 		if !kept {
 			store.Close()
 		}
 	}()
-	shown := r.rowIn(store, q.Tenant)
+	shown := r.rowIn(store, q.tenant)
 	if !shown.Exists() {
-		return apply.NoSuchTenant(q.Tenant).Response()
+		return apply.NoSuchTenant(q.tenant)
 	}
-	page := r.pageOfSnapshot(q, store, shown)
-	page.Moment = pb.Moment{Token: page.Token, Holder: r.shard.M.Self().Name, Region: r.View.Region}.String()
-	if r.Err != nil || page.Next == "" && !q.Hold {
-		return snapshotResponse(page)
+	token := r.token(q.tenant, shown)
+	more := read(store, shown, pb.Moment{Token: token, Holder: r.shard.M.Self().Name, Region: r.View.Region}.String())
+	if r.Err != nil || !more {
+		return nil
 	}
-	name := r.momentName(q.Tenant, page.Token)
+	name := r.momentName(q.tenant, token)
 	if held := r.shard.Moments.borrow(name); held != nil {
 		r.shard.Moments.giveBack(held)
-		return snapshotResponse(page)
+		return nil
 	}
 	name.tenant, name.token = strings.Clone(name.tenant), strings.Clone(name.token) // They are in borrowed memory.
-	bytes := momentBytes + store.Narrow(r.OfTenant(schema.Records, q.Tenant))
-	kept = r.shard.Moments.hold(&moment{momentName: name, row: shown, store: store, bytes: bytes, scoped: scoped})
+	bytes := momentBytes + store.Narrow(r.OfTenant(schema.Records, q.tenant))
+	kept = r.shard.Moments.hold(&moment{momentName: name, row: shown, store: store, bytes: bytes, scoped: q.scope != nil})
 	if !kept {
-		return pb.Errorf(pb.Code_CODE_OVERLOADED, "this node holds as many snapshots as it can; try again").Response()
+		return pb.Errorf(pb.Code_CODE_OVERLOADED, "this node holds as many snapshots as it can; try again")
 	}
-	return snapshotResponse(page)
+	return nil
 }
 
 func (r *Reading) pageOfSnapshot(q *pb.SnapshotRequest, store *storage.Snapshot, shown *keyspace.Row) *pb.SnapshotResponse {
-	answer := &pb.SnapshotResponse{Moment: q.GetMoment(), Token: r.token(q.Tenant, shown), Epoch: shown.Epoch, Seq: shown.Seq}
+	answer := &pb.SnapshotResponse{Token: r.token(q.Tenant, shown), Epoch: shown.Epoch, Seq: shown.Seq}
 	room := apply.Page{Items: int(cmp.Or(q.Limit, limits.SnapshotPageItems)), Bytes: limits.PageBytes}
 	skip := len(r.Record(q.Tenant, ""))
 	start, end := r.Record(q.Tenant, q.GetStart()), r.Record(q.Tenant, cmp.Or(q.GetEnd(), "\xff"))

@@ -1,7 +1,6 @@
 package rules
 
 import (
-	"errors"
 	"strings"
 
 	"tidewell.dev/homeport/internal/core/shard/keyspace"
@@ -11,8 +10,8 @@ import (
 )
 
 var (
-	errExists    = errors.New("already exists")
-	errOtherETag = errors.New("has changed; read it again and retry with its new ETag")
+	errExists    = edit.Failf(pb.ReasonETag, "already exists")
+	errOtherETag = edit.Failf(pb.ReasonETag, "has changed; read it again and retry with its new ETag")
 )
 
 // NeedsRecord reports whether an operation cannot be judged if its record is lost.
@@ -54,6 +53,6 @@ func (f *Failures) Add(logs *ownership.ShardState, op int, key string, stored []
 		f.Refusal = pb.Errorf(pb.Code_CODE_PRECONDITION_FAILED, "record %q %v", key, why)
 	}
 	// The key lies in its command, which the answer outlives.
-	failed := &pb.FailedOp{Op: uint32(op), Key: strings.Clone(key), Etag: etagOf(logs, stored)}
+	failed := &pb.FailedOp{Op: uint32(op), Key: strings.Clone(key), Etag: etagOf(logs, stored), Reason: edit.ReasonOf(why)}
 	f.Refusal.Failed = append(f.Refusal.Failed, failed)
 }

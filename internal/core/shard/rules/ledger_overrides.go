@@ -1,13 +1,13 @@
 package rules
 
 import (
-	"errors"
 	"slices"
 
 	"tidewell.dev/homeport/internal/core/shard/keyspace"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 	"tidewell.dev/homeport/internal/edit"
 	"tidewell.dev/homeport/internal/release"
+	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
 // A condition keeps an add from counting twice only while its record tells what has happened. Say West has cancelled an
@@ -19,7 +19,7 @@ import (
 // that looks at such a mark does not hold for an earlier stranded commit that has an add, whatever has been written
 // since. An add overrides nothing, because it is worked out on the record as it is.
 
-var errRestsOnOverride = errors.New("has had an earlier stranded write made over other contents than it found, " +
+var errRestsOnOverride = edit.Failf(pb.ReasonIf, "has had an earlier stranded write made over other contents than it found, " +
 	"so this write's condition cannot tell whether its add would count twice; send a commit in its place")
 
 // The marks of an override on a whole record. A put or a delete leaves the first two, and the third if it changes

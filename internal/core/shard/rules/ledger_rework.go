@@ -2,7 +2,6 @@ package rules
 
 import (
 	"bytes"
-	"errors"
 	"slices"
 
 	"tidewell.dev/homeport/internal/core/shard/keyspace"
@@ -98,7 +97,7 @@ func (j Judging) Reworking(now present) *Working {
 	}
 }
 
-var errWouldAddTwice = errors.New("does not meet this write's condition, " +
+var errWouldAddTwice = edit.Failf(pb.ReasonETag, "does not meet this write's condition, " +
 	"and force does not pass that, since the write's add might count twice")
 
 // AddsUnderCondition reports whether a loaded write has an add, and a change with if_match or if_absent.

@@ -57,11 +57,13 @@ type failedOp struct {
 	Op   uint32  `json:"op" doc:"Its index in the commit."`
 	Key  string  `json:"key"`
 	ETag *string `json:"etag" doc:"The record's, or null if there is no record."`
+
+	Reason string `json:"reason,omitempty" enum:"etag,if,min,max,missing,type,overflow,unique" doc:"Absent only while a node of 0.3.0 runs."`
 }
 
 func describeFailed(refusal *pb.Error) (described []failedOp) {
 	for i, f := range refusal.Failed {
-		described = append(described, failedOp{Op: f.Op, Key: f.Key})
+		described = append(described, failedOp{Op: f.Op, Key: f.Key, Reason: f.Reason})
 		if f.Etag != "" {
 			described[i].ETag = new(quoteETag(f.Etag))
 		}

@@ -92,7 +92,7 @@ func dataRoutes() []*route {
 	}, {
 		method: "GET", path: record, id: "getRecord", summary: "Read the bytes that were saved.",
 		parameters: []*parameter{
-			tenantParameter, keyParameter, afterParameter, waitParameter, ifSameParameter, ifChangedParameter,
+			tenantParameter, keyParameter, afterParameter, waitParameter, latestParameter, ifSameParameter, ifChangedParameter,
 		},
 		gives: map[int]shape{
 			http.StatusOK: withHeaders(anyDocument, "ETag", tokenHeader, epochHeader, seqHeader, unconfirmedHeader, answeredByHeader), http.StatusNotModified: nothing,
@@ -249,7 +249,7 @@ func getRecord(in *input) *pb.Request {
 	in.etags(ifChangedParameter)
 	return &pb.Request{Body: &pb.Request_Get{Get: &pb.GetRequest{
 		Tenant: in.text(tenantParameter), Key: in.pathKey(), After: pb.NilIfEmpty(in.text(afterParameter)),
-		WaitMs: in.waitMs()}}}
+		WaitMs: in.waitMs(), Latest: in.boolean(latestParameter)}}}
 }
 
 func answerRecord(w http.ResponseWriter, in *input, response *pb.Response) {
@@ -276,7 +276,7 @@ func showPrefix(header http.Header, token string, epoch, seq uint64) {
 func listRecords(in *input) *pb.Request {
 	return &pb.Request{Body: &pb.Request_List{List: &pb.ListRequest{
 		Tenant: in.text(tenantParameter), Prefix: in.text(prefixParameter), Cursor: in.text(cursorParameter),
-		Limit: in.limit(),
+		Limit: in.limit(), Latest: in.boolean(latestParameter), Snapshot: in.boolean(snapshotParameter),
 		Start: pb.NilIfEmpty(in.text(startParameter)),
 		End:   pb.NilIfEmpty(in.text(endParameter)), Reverse: in.boolean(reverseParameter),
 		After: pb.NilIfEmpty(in.text(afterParameter)), WaitMs: in.waitMs()}}}

@@ -16,10 +16,14 @@ var (
 	startParameter   = inQuery("start", "Only this key and greater ones, in either direction.", boundSchema)
 	endParameter     = inQuery("end", "Only keys less than this, in either direction.", boundSchema)
 	reverseParameter = inQuery("reverse", "The greatest key comes first.", &huma.Schema{Type: "boolean"})
+	latestParameter  = inQuery("latest", "Reflect every write that was acknowledged before the read began. "+
+		"It is refused if the tenant's owner cannot be asked.", &huma.Schema{Type: "boolean"})
+	snapshotParameter = inQuery("snapshot", "Give all the pages as of one write. Send it with each cursor too. "+
+		"A cursor that was left for 30 s may be `trimmed`.", &huma.Schema{Type: "boolean"})
 
 	listParameters = []*parameter{
 		tenantParameter, prefixParameter, startParameter, endParameter, reverseParameter,
-		limitParameter, cursorParameter, afterParameter, waitParameter,
+		limitParameter, cursorParameter, afterParameter, waitParameter, latestParameter, snapshotParameter,
 	}
 )
 
@@ -27,7 +31,7 @@ func readsRoute() *route {
 	return &route{
 		method: "POST", path: "/v1/tenants/{tenant}/reads", id: "getRecords",
 		summary:    "Read up to 1,000 records, in the order asked and all after one write.",
-		parameters: []*parameter{tenantParameter, afterParameter, waitParameter, needlessKeyParameter},
+		parameters: []*parameter{tenantParameter, afterParameter, waitParameter, latestParameter, needlessKeyParameter},
 		takes:      reads{},
 		gives:      ok(withHeaders(message(&pb.GetManyResponse{}), tokenHeader, unconfirmedHeader, answeredByHeader)),
 		request:    postReads,
@@ -62,7 +66,7 @@ func postReads(in *input) *pb.Request {
 	in.decode(readsBody, &body)
 	return &pb.Request{Body: &pb.Request_GetMany{GetMany: &pb.GetManyRequest{
 		Tenant: in.text(tenantParameter), Keys: body.Keys,
-		After: pb.NilIfEmpty(in.text(afterParameter)), WaitMs: in.waitMs(),
+		After: pb.NilIfEmpty(in.text(afterParameter)), WaitMs: in.waitMs(), Latest: in.boolean(latestParameter),
 	}}}
 }
 

@@ -20,8 +20,12 @@ func validList(r *pb.ListRequest) *pb.Error {
 }
 
 func validListCursor(r *pb.ListRequest) *pb.Error {
-	_, ok := pb.ParseListCursor(r.Cursor)
-	return That(ok, "the cursor is damaged or of another list; send the last page's next exactly as it was given")
+	cursor, ok := pb.ParseListCursor(r.Cursor)
+	ofSnapshot := pb.ParseMoment(cursor.Moment).Token != ""
+	return cmp.Or(
+		That(ok, "the cursor is damaged or of another list; send the last page's next exactly as it was given"),
+		That(r.Cursor == "" || r.Snapshot == ofSnapshot, "give snapshot with every page of a list, or with none"),
+	)
 }
 
 func validGetMany(r *pb.GetManyRequest) *pb.Error {
