@@ -27,7 +27,7 @@ func (c *Client) Delete(ctx context.Context, tenant, key string, options ...Writ
 	return c.Commit(ctx, tenant, []*pb.Op{{Key: key}}, options...)
 }
 
-// Commit applies all the operations or none. One with no value, add or check is a delete. If a condition fails,
+// Commit applies all the operations or none. One with no value, add, next or check is a delete. If a condition fails,
 // the error is a [pb.Error] whose Failed lists the operations.
 func (c *Client) Commit(
 	ctx context.Context, tenant string, ops []*pb.Op, options ...WriteOption,

@@ -22,3 +22,13 @@ func (c *Client) Merge(
 ) (*pb.CommitResponse, error) {
 	return c.Commit(ctx, tenant, []*pb.Op{{Key: key, Value: patch, Merge: true}}, options...)
 }
+
+// Next takes the next number of one of a tenant's sequences. No number is given twice, though a takeover or a restore
+// leaves a gap. To number a record as it is written, give [Client.Commit] an operation with a [pb.Next].
+func (c *Client) Next(ctx context.Context, tenant, sequence string, options ...WriteOption) (int64, error) {
+	saved, err := c.Commit(ctx, tenant, []*pb.Op{{Next: &pb.Next{Sequence: sequence}}}, options...)
+	if err != nil {
+		return 0, err
+	}
+	return saved.Results[0].GetValue(), nil
+}

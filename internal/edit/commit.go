@@ -22,7 +22,7 @@ type Commit struct {
 type Op struct {
 	*pb.Op
 	Index int
-	// Sum is the integer that an add has left.
+	// Sum is the integer that an add has left, or the number that a next was given.
 	Sum *int64
 	// Failure says why the record does not allow it, as the end of a sentence that begins with the record's key.
 	Failure error
@@ -55,6 +55,9 @@ func Parse(ops []*pb.Op) (*Commit, *pb.Error) {
 		if err != nil {
 			return nil, pb.Errorf(pb.Code_CODE_INVALID, "operation %d: %.300v", i, err)
 		}
+		if op.Key == "" && op.Next != nil {
+			continue
+		}
 		record := records[op.Key]
 		if record == nil {
 			record = &Record{Key: op.Key}
@@ -84,6 +87,8 @@ func (p *parser) take(fields int) error {
 func (p *parser) parseOp(op *Op) (err error) {
 	hasValue := len(op.Value) > 0
 	switch add := op.Add; {
+	case op.Next != nil:
+		err = p.parseNext(op)
 	case op.Check && (op.Merge || add != nil), op.Merge && add != nil:
 		return errors.New("it can be only one of add, merge and check")
 	case hasValue && (op.Check || add != nil):

@@ -1,4 +1,4 @@
-// Package edit works out a commit's adds and merges, and judges its `if` conditions, on the text of JSON documents.
+// Package edit works out a commit's adds, merges and nexts, and judges its `if` conditions, on the text of JSON documents.
 //
 // It changes only the bytes of the values that an operation names. Numbers of any size, escapes, the order of members,
 // white space and repeated names elsewhere in a document stay as they were.

@@ -124,11 +124,16 @@ func (r *Record) mergeMember(object *place, m member) error {
 		}
 		return nil
 	case at.in == nil:
-		at.empty()
-		at.in = &part{lead: slices.Concat(m.quoted, []byte{':'}), value: at}
-		object.parts = append(object.parts, at.in)
+		object.addMember(at, m.quoted)
 	}
 	return r.merge(at, m.value)
+}
+
+// addMember gives the object at this place a last member, which is an empty object.
+func (p *place) addMember(at *place, quotedName []byte) {
+	at.empty()
+	at.in = &part{lead: slices.Concat(quotedName, []byte{':'}), value: at}
+	p.parts = append(p.parts, at.in)
 }
 
 // empty replaces the value with an empty object.

@@ -43,12 +43,12 @@ const Root Field = 0
 
 func (f Field) child(name string) Field { return Field(xxh3.HashStringSeed(name, uint64(f))) }
 
-// Fields visits each field that an add or a merge sets, and with set false each that it passes on the way there.
+// Fields visits each field that an edit sets, and with set false each that it passes on the way there.
 func (op *Op) Fields(visit func(f Field, set bool)) {
 	switch {
 	case op.Merge:
 		op.patch.fields(Root, visit)
-	case op.Add != nil:
+	case op.Edits():
 		op.path.fields(visit)
 	}
 }

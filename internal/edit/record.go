@@ -31,7 +31,7 @@ func (r *Record) LastChange() *Op {
 	return nil
 }
 
-// Edited reports whether the commit changes the record only by adds and merges.
+// Edited reports whether the commit changes the record only by adds, merges and nexts.
 func (r *Record) Edited() bool {
 	return r.LastChange() != nil && !slices.ContainsFunc(r.Ops, (*Op).Replaces)
 }
@@ -82,6 +82,9 @@ func (r *Record) change(d *document, op *Op) error {
 	d.stage = changed
 	if op.Merge {
 		return r.merge(&d.root, op.patch)
+	}
+	if op.Next != nil {
+		return d.root.setNumber(op)
 	}
 	return d.root.add(op)
 }

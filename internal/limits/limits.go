@@ -123,3 +123,12 @@ const (
 	TransferTime = 30 * time.Second // to send a request, or to take an answer
 	IdleTime     = 2 * time.Minute
 )
+
+// The bounds on a tenant's sequences.
+const (
+	Sequences = 10_000
+	// UnreplicatedNumbers is how many it may be given that the other region does not have. A takeover skips as many.
+	UnreplicatedNumbers = 5_000_000
+	// HighestNumber is exact as a double, and so in any JSON parser.
+	HighestNumber = 1<<53 - 1
+)

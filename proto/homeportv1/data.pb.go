@@ -427,6 +427,8 @@ type Tenant struct {
 	FirstEpoch uint64 `protobuf:"varint,950,opt,name=first_epoch,json=firstEpoch,proto3" json:"first_epoch,omitempty"`
 	// That of write seq. Only a read with latest fills it.
 	Token string `protobuf:"bytes,940,opt,name=token,proto3" json:"token,omitempty"`
+	// None of its sequences has given a higher number. Only a read with latest fills it, from feature level 4 on.
+	Numbers *uint64 `protobuf:"varint,16,opt,name=numbers,proto3,oneof" json:"numbers,omitempty"`
 	// The region that answered may have been taken over, so this may be of any age.
 	Unconfirmed   bool `protobuf:"varint,40,opt,name=unconfirmed,proto3" json:"unconfirmed,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -566,6 +568,13 @@ func (x *Tenant) GetToken() string {
 		return x.Token
 	}
 	return ""
+}
+
+func (x *Tenant) GetNumbers() uint64 {
+	if x != nil && x.Numbers != nil {
+		return *x.Numbers
+	}
+	return 0
 }
 
 func (x *Tenant) GetUnconfirmed() bool {
@@ -976,7 +985,7 @@ func (x *GetTenantRequest) GetDeletedBy() uint64 {
 	return 0
 }
 
-// Op puts or deletes one record, unless it has one of check, merge and add. Those need the record to exist.
+// Op puts or deletes one record, unless it has one of check, merge, add and next. Those need the record to exist.
 type Op struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Key   string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
@@ -992,7 +1001,9 @@ type Op struct {
 	Merge bool `protobuf:"varint,6,opt,name=merge,proto3" json:"merge,omitempty"`
 	Add   *Add `protobuf:"bytes,7,opt,name=add,proto3" json:"add,omitempty"`
 	// A JSON object of JSON Pointers (RFC 6901) and values. Apply only if the record holds each value there.
-	If            []byte `protobuf:"bytes,8,opt,name=if,proto3,oneof" json:"if,omitempty"`
+	If []byte `protobuf:"bytes,8,opt,name=if,proto3,oneof" json:"if,omitempty"`
+	// With this, the key may be empty.
+	Next          *Next `protobuf:"bytes,9,opt,name=next,proto3" json:"next,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1083,6 +1094,86 @@ func (x *Op) GetIf() []byte {
 	return nil
 }
 
+func (x *Op) GetNext() *Next {
+	if x != nil {
+		return x.Next
+	}
+	return nil
+}
+
+// Next takes the next number of one of the tenant's sequences. No number of a sequence is given twice.
+type Next struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Its name, which is formed as a key is. A sequence needs no creation.
+	Sequence string `protobuf:"bytes,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	// If the operation has a key: the JSON Pointer of the member that is set to the number.
+	Path string `protobuf:"bytes,2,opt,name=path,proto3" json:"path,omitempty"`
+	// The number that a stranded write was given, which its replay keeps. Only the ledger sets it.
+	Number uint64 `protobuf:"varint,3,opt,name=number,proto3" json:"number,omitempty"`
+	// For a restore, in place of all the above: every sequence of the tenant goes on above this, which comes from a date.
+	RestoresAbove uint64 `protobuf:"varint,4,opt,name=restores_above,json=restoresAbove,proto3" json:"restores_above,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Next) Reset() {
+	*x = Next{}
+	mi := &file_homeportv1_data_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Next) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Next) ProtoMessage() {}
+
+func (x *Next) ProtoReflect() protoreflect.Message {
+	mi := &file_homeportv1_data_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Next.ProtoReflect.Descriptor instead.
+func (*Next) Descriptor() ([]byte, []int) {
+	return file_homeportv1_data_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *Next) GetSequence() string {
+	if x != nil {
+		return x.Sequence
+	}
+	return ""
+}
+
+func (x *Next) GetPath() string {
+	if x != nil {
+		return x.Path
+	}
+	return ""
+}
+
+func (x *Next) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *Next) GetRestoresAbove() uint64 {
+	if x != nil {
+		return x.RestoresAbove
+	}
+	return 0
+}
+
 // Add changes a 64-bit integer in a document.
 type Add struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1098,7 +1189,7 @@ type Add struct {
 
 func (x *Add) Reset() {
 	*x = Add{}
-	mi := &file_homeportv1_data_proto_msgTypes[9]
+	mi := &file_homeportv1_data_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1110,7 +1201,7 @@ func (x *Add) String() string {
 func (*Add) ProtoMessage() {}
 
 func (x *Add) ProtoReflect() protoreflect.Message {
-	mi := &file_homeportv1_data_proto_msgTypes[9]
+	mi := &file_homeportv1_data_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1123,7 +1214,7 @@ func (x *Add) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Add.ProtoReflect.Descriptor instead.
 func (*Add) Descriptor() ([]byte, []int) {
-	return file_homeportv1_data_proto_rawDescGZIP(), []int{9}
+	return file_homeportv1_data_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Add) GetPath() string {
@@ -1156,7 +1247,7 @@ func (x *Add) GetMax() int64 {
 
 type OpResult struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The integer that an add left.
+	// The integer that an add left, or the number that a next took.
 	Value         *int64 `protobuf:"zigzag64,1,opt,name=value,proto3,oneof" json:"value,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1164,7 +1255,7 @@ type OpResult struct {
 
 func (x *OpResult) Reset() {
 	*x = OpResult{}
-	mi := &file_homeportv1_data_proto_msgTypes[10]
+	mi := &file_homeportv1_data_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1176,7 +1267,7 @@ func (x *OpResult) String() string {
 func (*OpResult) ProtoMessage() {}
 
 func (x *OpResult) ProtoReflect() protoreflect.Message {
-	mi := &file_homeportv1_data_proto_msgTypes[10]
+	mi := &file_homeportv1_data_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1189,7 +1280,7 @@ func (x *OpResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpResult.ProtoReflect.Descriptor instead.
 func (*OpResult) Descriptor() ([]byte, []int) {
-	return file_homeportv1_data_proto_rawDescGZIP(), []int{10}
+	return file_homeportv1_data_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *OpResult) GetValue() int64 {
@@ -1220,7 +1311,7 @@ type CommitRequest struct {
 
 func (x *CommitRequest) Reset() {
 	*x = CommitRequest{}
-	mi := &file_homeportv1_data_proto_msgTypes[11]
+	mi := &file_homeportv1_data_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1232,7 +1323,7 @@ func (x *CommitRequest) String() string {
 func (*CommitRequest) ProtoMessage() {}
 
 func (x *CommitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_homeportv1_data_proto_msgTypes[11]
+	mi := &file_homeportv1_data_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1245,7 +1336,7 @@ func (x *CommitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitRequest.ProtoReflect.Descriptor instead.
 func (*CommitRequest) Descriptor() ([]byte, []int) {
-	return file_homeportv1_data_proto_rawDescGZIP(), []int{11}
+	return file_homeportv1_data_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *CommitRequest) GetTenant() string {
@@ -1315,7 +1406,7 @@ type CommitResponse struct {
 
 func (x *CommitResponse) Reset() {
 	*x = CommitResponse{}
-	mi := &file_homeportv1_data_proto_msgTypes[12]
+	mi := &file_homeportv1_data_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1327,7 +1418,7 @@ func (x *CommitResponse) String() string {
 func (*CommitResponse) ProtoMessage() {}
 
 func (x *CommitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_homeportv1_data_proto_msgTypes[12]
+	mi := &file_homeportv1_data_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1340,7 +1431,7 @@ func (x *CommitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitResponse.ProtoReflect.Descriptor instead.
 func (*CommitResponse) Descriptor() ([]byte, []int) {
-	return file_homeportv1_data_proto_rawDescGZIP(), []int{12}
+	return file_homeportv1_data_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *CommitResponse) GetToken() string {
@@ -1401,7 +1492,7 @@ type GetRequest struct {
 
 func (x *GetRequest) Reset() {
 	*x = GetRequest{}
-	mi := &file_homeportv1_data_proto_msgTypes[13]
+	mi := &file_homeportv1_data_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1413,7 +1504,7 @@ func (x *GetRequest) String() string {
 func (*GetRequest) ProtoMessage() {}
 
 func (x *GetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_homeportv1_data_proto_msgTypes[13]
+	mi := &file_homeportv1_data_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1426,7 +1517,7 @@ func (x *GetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRequest.ProtoReflect.Descriptor instead.
 func (*GetRequest) Descriptor() ([]byte, []int) {
-	return file_homeportv1_data_proto_rawDescGZIP(), []int{13}
+	return file_homeportv1_data_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *GetRequest) GetTenant() string {
@@ -1481,7 +1572,7 @@ type GetResponse struct {
 
 func (x *GetResponse) Reset() {
 	*x = GetResponse{}
-	mi := &file_homeportv1_data_proto_msgTypes[14]
+	mi := &file_homeportv1_data_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1493,7 +1584,7 @@ func (x *GetResponse) String() string {
 func (*GetResponse) ProtoMessage() {}
 
 func (x *GetResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_homeportv1_data_proto_msgTypes[14]
+	mi := &file_homeportv1_data_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1506,7 +1597,7 @@ func (x *GetResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetResponse.ProtoReflect.Descriptor instead.
 func (*GetResponse) Descriptor() ([]byte, []int) {
-	return file_homeportv1_data_proto_rawDescGZIP(), []int{14}
+	return file_homeportv1_data_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *GetResponse) GetValue() []byte {
@@ -1566,7 +1657,7 @@ type GetManyRequest struct {
 
 func (x *GetManyRequest) Reset() {
 	*x = GetManyRequest{}
-	mi := &file_homeportv1_data_proto_msgTypes[15]
+	mi := &file_homeportv1_data_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1578,7 +1669,7 @@ func (x *GetManyRequest) String() string {
 func (*GetManyRequest) ProtoMessage() {}
 
 func (x *GetManyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_homeportv1_data_proto_msgTypes[15]
+	mi := &file_homeportv1_data_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1591,7 +1682,7 @@ func (x *GetManyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetManyRequest.ProtoReflect.Descriptor instead.
 func (*GetManyRequest) Descriptor() ([]byte, []int) {
-	return file_homeportv1_data_proto_rawDescGZIP(), []int{15}
+	return file_homeportv1_data_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *GetManyRequest) GetTenant() string {
@@ -1645,7 +1736,7 @@ type GetManyResponse struct {
 
 func (x *GetManyResponse) Reset() {
 	*x = GetManyResponse{}
-	mi := &file_homeportv1_data_proto_msgTypes[16]
+	mi := &file_homeportv1_data_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1657,7 +1748,7 @@ func (x *GetManyResponse) String() string {
 func (*GetManyResponse) ProtoMessage() {}
 
 func (x *GetManyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_homeportv1_data_proto_msgTypes[16]
+	mi := &file_homeportv1_data_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1670,7 +1761,7 @@ func (x *GetManyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetManyResponse.ProtoReflect.Descriptor instead.
 func (*GetManyResponse) Descriptor() ([]byte, []int) {
-	return file_homeportv1_data_proto_rawDescGZIP(), []int{16}
+	return file_homeportv1_data_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *GetManyResponse) GetItems() []*Record {
@@ -1732,7 +1823,7 @@ type SnapshotRequest struct {
 
 func (x *SnapshotRequest) Reset() {
 	*x = SnapshotRequest{}
-	mi := &file_homeportv1_data_proto_msgTypes[17]
+	mi := &file_homeportv1_data_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1744,7 +1835,7 @@ func (x *SnapshotRequest) String() string {
 func (*SnapshotRequest) ProtoMessage() {}
 
 func (x *SnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_homeportv1_data_proto_msgTypes[17]
+	mi := &file_homeportv1_data_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1757,7 +1848,7 @@ func (x *SnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotRequest.ProtoReflect.Descriptor instead.
 func (*SnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_homeportv1_data_proto_rawDescGZIP(), []int{17}
+	return file_homeportv1_data_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *SnapshotRequest) GetTenant() string {
@@ -1835,7 +1926,7 @@ type SnapshotResponse struct {
 
 func (x *SnapshotResponse) Reset() {
 	*x = SnapshotResponse{}
-	mi := &file_homeportv1_data_proto_msgTypes[18]
+	mi := &file_homeportv1_data_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1847,7 +1938,7 @@ func (x *SnapshotResponse) String() string {
 func (*SnapshotResponse) ProtoMessage() {}
 
 func (x *SnapshotResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_homeportv1_data_proto_msgTypes[18]
+	mi := &file_homeportv1_data_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1860,7 +1951,7 @@ func (x *SnapshotResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotResponse.ProtoReflect.Descriptor instead.
 func (*SnapshotResponse) Descriptor() ([]byte, []int) {
-	return file_homeportv1_data_proto_rawDescGZIP(), []int{18}
+	return file_homeportv1_data_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *SnapshotResponse) GetOps() []*Op {
@@ -1936,7 +2027,7 @@ type ListRequest struct {
 
 func (x *ListRequest) Reset() {
 	*x = ListRequest{}
-	mi := &file_homeportv1_data_proto_msgTypes[19]
+	mi := &file_homeportv1_data_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1948,7 +2039,7 @@ func (x *ListRequest) String() string {
 func (*ListRequest) ProtoMessage() {}
 
 func (x *ListRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_homeportv1_data_proto_msgTypes[19]
+	mi := &file_homeportv1_data_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1961,7 +2052,7 @@ func (x *ListRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRequest.ProtoReflect.Descriptor instead.
 func (*ListRequest) Descriptor() ([]byte, []int) {
-	return file_homeportv1_data_proto_rawDescGZIP(), []int{19}
+	return file_homeportv1_data_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ListRequest) GetTenant() string {
@@ -2054,7 +2145,7 @@ type Record struct {
 
 func (x *Record) Reset() {
 	*x = Record{}
-	mi := &file_homeportv1_data_proto_msgTypes[20]
+	mi := &file_homeportv1_data_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2066,7 +2157,7 @@ func (x *Record) String() string {
 func (*Record) ProtoMessage() {}
 
 func (x *Record) ProtoReflect() protoreflect.Message {
-	mi := &file_homeportv1_data_proto_msgTypes[20]
+	mi := &file_homeportv1_data_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2079,7 +2170,7 @@ func (x *Record) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Record.ProtoReflect.Descriptor instead.
 func (*Record) Descriptor() ([]byte, []int) {
-	return file_homeportv1_data_proto_rawDescGZIP(), []int{20}
+	return file_homeportv1_data_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Record) GetKey() string {
@@ -2126,7 +2217,7 @@ type ListResponse struct {
 
 func (x *ListResponse) Reset() {
 	*x = ListResponse{}
-	mi := &file_homeportv1_data_proto_msgTypes[21]
+	mi := &file_homeportv1_data_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2138,7 +2229,7 @@ func (x *ListResponse) String() string {
 func (*ListResponse) ProtoMessage() {}
 
 func (x *ListResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_homeportv1_data_proto_msgTypes[21]
+	mi := &file_homeportv1_data_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2151,7 +2242,7 @@ func (x *ListResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListResponse.ProtoReflect.Descriptor instead.
 func (*ListResponse) Descriptor() ([]byte, []int) {
-	return file_homeportv1_data_proto_rawDescGZIP(), []int{21}
+	return file_homeportv1_data_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ListResponse) GetItems() []*Record {
@@ -2215,7 +2306,7 @@ type ReadLogRequest struct {
 
 func (x *ReadLogRequest) Reset() {
 	*x = ReadLogRequest{}
-	mi := &file_homeportv1_data_proto_msgTypes[22]
+	mi := &file_homeportv1_data_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2227,7 +2318,7 @@ func (x *ReadLogRequest) String() string {
 func (*ReadLogRequest) ProtoMessage() {}
 
 func (x *ReadLogRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_homeportv1_data_proto_msgTypes[22]
+	mi := &file_homeportv1_data_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2240,7 +2331,7 @@ func (x *ReadLogRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadLogRequest.ProtoReflect.Descriptor instead.
 func (*ReadLogRequest) Descriptor() ([]byte, []int) {
-	return file_homeportv1_data_proto_rawDescGZIP(), []int{22}
+	return file_homeportv1_data_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ReadLogRequest) GetOrigin() Region {
@@ -2300,7 +2391,7 @@ type ReadLogResponse struct {
 
 func (x *ReadLogResponse) Reset() {
 	*x = ReadLogResponse{}
-	mi := &file_homeportv1_data_proto_msgTypes[23]
+	mi := &file_homeportv1_data_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2312,7 +2403,7 @@ func (x *ReadLogResponse) String() string {
 func (*ReadLogResponse) ProtoMessage() {}
 
 func (x *ReadLogResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_homeportv1_data_proto_msgTypes[23]
+	mi := &file_homeportv1_data_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2325,7 +2416,7 @@ func (x *ReadLogResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadLogResponse.ProtoReflect.Descriptor instead.
 func (*ReadLogResponse) Descriptor() ([]byte, []int) {
-	return file_homeportv1_data_proto_rawDescGZIP(), []int{23}
+	return file_homeportv1_data_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ReadLogResponse) GetItems() []*LogEntry {
@@ -2383,7 +2474,7 @@ type LogEntry struct {
 
 func (x *LogEntry) Reset() {
 	*x = LogEntry{}
-	mi := &file_homeportv1_data_proto_msgTypes[24]
+	mi := &file_homeportv1_data_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2395,7 +2486,7 @@ func (x *LogEntry) String() string {
 func (*LogEntry) ProtoMessage() {}
 
 func (x *LogEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_homeportv1_data_proto_msgTypes[24]
+	mi := &file_homeportv1_data_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2408,7 +2499,7 @@ func (x *LogEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogEntry.ProtoReflect.Descriptor instead.
 func (*LogEntry) Descriptor() ([]byte, []int) {
-	return file_homeportv1_data_proto_rawDescGZIP(), []int{24}
+	return file_homeportv1_data_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *LogEntry) GetOffset() uint64 {
@@ -2503,7 +2594,7 @@ type RoutesRequest struct {
 
 func (x *RoutesRequest) Reset() {
 	*x = RoutesRequest{}
-	mi := &file_homeportv1_data_proto_msgTypes[25]
+	mi := &file_homeportv1_data_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2515,7 +2606,7 @@ func (x *RoutesRequest) String() string {
 func (*RoutesRequest) ProtoMessage() {}
 
 func (x *RoutesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_homeportv1_data_proto_msgTypes[25]
+	mi := &file_homeportv1_data_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2528,7 +2619,7 @@ func (x *RoutesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoutesRequest.ProtoReflect.Descriptor instead.
 func (*RoutesRequest) Descriptor() ([]byte, []int) {
-	return file_homeportv1_data_proto_rawDescGZIP(), []int{25}
+	return file_homeportv1_data_proto_rawDescGZIP(), []int{26}
 }
 
 // RoutesResponse says where this region keeps each shard. ShardOf maps a tenant to its shard.
@@ -2548,7 +2639,7 @@ type RoutesResponse struct {
 
 func (x *RoutesResponse) Reset() {
 	*x = RoutesResponse{}
-	mi := &file_homeportv1_data_proto_msgTypes[26]
+	mi := &file_homeportv1_data_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2560,7 +2651,7 @@ func (x *RoutesResponse) String() string {
 func (*RoutesResponse) ProtoMessage() {}
 
 func (x *RoutesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_homeportv1_data_proto_msgTypes[26]
+	mi := &file_homeportv1_data_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2573,7 +2664,7 @@ func (x *RoutesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoutesResponse.ProtoReflect.Descriptor instead.
 func (*RoutesResponse) Descriptor() ([]byte, []int) {
-	return file_homeportv1_data_proto_rawDescGZIP(), []int{26}
+	return file_homeportv1_data_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *RoutesResponse) GetRegion() Region {
@@ -2623,7 +2714,7 @@ type RouteNode struct {
 
 func (x *RouteNode) Reset() {
 	*x = RouteNode{}
-	mi := &file_homeportv1_data_proto_msgTypes[27]
+	mi := &file_homeportv1_data_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2635,7 +2726,7 @@ func (x *RouteNode) String() string {
 func (*RouteNode) ProtoMessage() {}
 
 func (x *RouteNode) ProtoReflect() protoreflect.Message {
-	mi := &file_homeportv1_data_proto_msgTypes[27]
+	mi := &file_homeportv1_data_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2648,7 +2739,7 @@ func (x *RouteNode) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RouteNode.ProtoReflect.Descriptor instead.
 func (*RouteNode) Descriptor() ([]byte, []int) {
-	return file_homeportv1_data_proto_rawDescGZIP(), []int{27}
+	return file_homeportv1_data_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *RouteNode) GetName() string {
@@ -2689,7 +2780,7 @@ type Route struct {
 
 func (x *Route) Reset() {
 	*x = Route{}
-	mi := &file_homeportv1_data_proto_msgTypes[28]
+	mi := &file_homeportv1_data_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2701,7 +2792,7 @@ func (x *Route) String() string {
 func (*Route) ProtoMessage() {}
 
 func (x *Route) ProtoReflect() protoreflect.Message {
-	mi := &file_homeportv1_data_proto_msgTypes[28]
+	mi := &file_homeportv1_data_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2714,7 +2805,7 @@ func (x *Route) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Route.ProtoReflect.Descriptor instead.
 func (*Route) Descriptor() ([]byte, []int) {
-	return file_homeportv1_data_proto_rawDescGZIP(), []int{28}
+	return file_homeportv1_data_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Route) GetCopies() []uint32 {
@@ -2749,7 +2840,7 @@ const file_homeportv1_data_proto_rawDesc = "" +
 	"\x02op\x18\x01 \x01(\rR\x02op\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x12\n" +
 	"\x04etag\x18\x03 \x01(\tR\x04etag\x12\x16\n" +
-	"\x06reason\x18\x04 \x01(\tR\x06reason\"\x8b\x04\n" +
+	"\x06reason\x18\x04 \x01(\tR\x06reason\"\xb6\x04\n" +
 	"\x06Tenant\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12'\n" +
 	"\x04home\x18\x02 \x01(\x0e2\x13.homeport.v1.RegionR\x04home\x12)\n" +
@@ -2768,10 +2859,13 @@ const file_homeportv1_data_proto_rawDesc = "" +
 	"\bcreation\x18\xb4\x01 \x01(\x06R\bcreation\x12 \n" +
 	"\vfirst_epoch\x18\xb6\a \x01(\x04R\n" +
 	"firstEpoch\x12\x15\n" +
-	"\x05token\x18\xac\a \x01(\tR\x05token\x12 \n" +
+	"\x05token\x18\xac\a \x01(\tR\x05token\x12\x1d\n" +
+	"\anumbers\x18\x10 \x01(\x04H\x01R\anumbers\x88\x01\x01\x12 \n" +
 	"\vunconfirmed\x18( \x01(\bR\vunconfirmedB\f\n" +
 	"\n" +
-	"_max_bytes\"\xb1\x01\n" +
+	"_max_bytesB\n" +
+	"\n" +
+	"\b_numbers\"\xb1\x01\n" +
 	"\x0fSetQuotaRequest\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12 \n" +
 	"\tmax_bytes\x18\x02 \x01(\x04H\x00R\bmaxBytes\x88\x01\x01\x12,\n" +
@@ -2808,7 +2902,7 @@ const file_homeportv1_data_proto_rawDesc = "" +
 	"\x06latest\x18\x04 \x01(\bR\x06latest\x12\x1d\n" +
 	"\n" +
 	"deleted_by\x18\x05 \x01(\x06R\tdeletedByB\b\n" +
-	"\x06_after\"\xe2\x01\n" +
+	"\x06_after\"\x89\x02\n" +
 	"\x02Op\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x1e\n" +
@@ -2817,9 +2911,15 @@ const file_homeportv1_data_proto_rawDesc = "" +
 	"\x05check\x18\x05 \x01(\bR\x05check\x12\x14\n" +
 	"\x05merge\x18\x06 \x01(\bR\x05merge\x12\"\n" +
 	"\x03add\x18\a \x01(\v2\x10.homeport.v1.AddR\x03add\x12\x13\n" +
-	"\x02if\x18\b \x01(\fH\x01R\x02if\x88\x01\x01B\v\n" +
+	"\x02if\x18\b \x01(\fH\x01R\x02if\x88\x01\x01\x12%\n" +
+	"\x04next\x18\t \x01(\v2\x11.homeport.v1.NextR\x04nextB\v\n" +
 	"\t_if_matchB\x05\n" +
-	"\x03_if\"g\n" +
+	"\x03_if\"u\n" +
+	"\x04Next\x12\x1a\n" +
+	"\bsequence\x18\x01 \x01(\tR\bsequence\x12\x12\n" +
+	"\x04path\x18\x02 \x01(\tR\x04path\x12\x16\n" +
+	"\x06number\x18\x03 \x01(\x04R\x06number\x12%\n" +
+	"\x0erestores_above\x18\x04 \x01(\x04R\rrestoresAbove\"g\n" +
 	"\x03Add\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x0e\n" +
 	"\x02by\x18\x02 \x01(\x12R\x02by\x12\x15\n" +
@@ -3007,7 +3107,7 @@ func file_homeportv1_data_proto_rawDescGZIP() []byte {
 }
 
 var file_homeportv1_data_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_homeportv1_data_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
+var file_homeportv1_data_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
 var file_homeportv1_data_proto_goTypes = []any{
 	(Region)(0),                  // 0: homeport.v1.Region
 	(Code)(0),                    // 1: homeport.v1.Code
@@ -3020,26 +3120,27 @@ var file_homeportv1_data_proto_goTypes = []any{
 	(*CreateTenantResponse)(nil), // 8: homeport.v1.CreateTenantResponse
 	(*GetTenantRequest)(nil),     // 9: homeport.v1.GetTenantRequest
 	(*Op)(nil),                   // 10: homeport.v1.Op
-	(*Add)(nil),                  // 11: homeport.v1.Add
-	(*OpResult)(nil),             // 12: homeport.v1.OpResult
-	(*CommitRequest)(nil),        // 13: homeport.v1.CommitRequest
-	(*CommitResponse)(nil),       // 14: homeport.v1.CommitResponse
-	(*GetRequest)(nil),           // 15: homeport.v1.GetRequest
-	(*GetResponse)(nil),          // 16: homeport.v1.GetResponse
-	(*GetManyRequest)(nil),       // 17: homeport.v1.GetManyRequest
-	(*GetManyResponse)(nil),      // 18: homeport.v1.GetManyResponse
-	(*SnapshotRequest)(nil),      // 19: homeport.v1.SnapshotRequest
-	(*SnapshotResponse)(nil),     // 20: homeport.v1.SnapshotResponse
-	(*ListRequest)(nil),          // 21: homeport.v1.ListRequest
-	(*Record)(nil),               // 22: homeport.v1.Record
-	(*ListResponse)(nil),         // 23: homeport.v1.ListResponse
-	(*ReadLogRequest)(nil),       // 24: homeport.v1.ReadLogRequest
-	(*ReadLogResponse)(nil),      // 25: homeport.v1.ReadLogResponse
-	(*LogEntry)(nil),             // 26: homeport.v1.LogEntry
-	(*RoutesRequest)(nil),        // 27: homeport.v1.RoutesRequest
-	(*RoutesResponse)(nil),       // 28: homeport.v1.RoutesResponse
-	(*RouteNode)(nil),            // 29: homeport.v1.RouteNode
-	(*Route)(nil),                // 30: homeport.v1.Route
+	(*Next)(nil),                 // 11: homeport.v1.Next
+	(*Add)(nil),                  // 12: homeport.v1.Add
+	(*OpResult)(nil),             // 13: homeport.v1.OpResult
+	(*CommitRequest)(nil),        // 14: homeport.v1.CommitRequest
+	(*CommitResponse)(nil),       // 15: homeport.v1.CommitResponse
+	(*GetRequest)(nil),           // 16: homeport.v1.GetRequest
+	(*GetResponse)(nil),          // 17: homeport.v1.GetResponse
+	(*GetManyRequest)(nil),       // 18: homeport.v1.GetManyRequest
+	(*GetManyResponse)(nil),      // 19: homeport.v1.GetManyResponse
+	(*SnapshotRequest)(nil),      // 20: homeport.v1.SnapshotRequest
+	(*SnapshotResponse)(nil),     // 21: homeport.v1.SnapshotResponse
+	(*ListRequest)(nil),          // 22: homeport.v1.ListRequest
+	(*Record)(nil),               // 23: homeport.v1.Record
+	(*ListResponse)(nil),         // 24: homeport.v1.ListResponse
+	(*ReadLogRequest)(nil),       // 25: homeport.v1.ReadLogRequest
+	(*ReadLogResponse)(nil),      // 26: homeport.v1.ReadLogResponse
+	(*LogEntry)(nil),             // 27: homeport.v1.LogEntry
+	(*RoutesRequest)(nil),        // 28: homeport.v1.RoutesRequest
+	(*RoutesResponse)(nil),       // 29: homeport.v1.RoutesResponse
+	(*RouteNode)(nil),            // 30: homeport.v1.RouteNode
+	(*Route)(nil),                // 31: homeport.v1.Route
 }
 var file_homeportv1_data_proto_depIdxs = []int32{
 	1,  // 0: homeport.v1.Error.code:type_name -> homeport.v1.Code
@@ -3052,25 +3153,26 @@ var file_homeportv1_data_proto_depIdxs = []int32{
 	0,  // 7: homeport.v1.EpochChange.owner:type_name -> homeport.v1.Region
 	0,  // 8: homeport.v1.CreateTenantRequest.home:type_name -> homeport.v1.Region
 	4,  // 9: homeport.v1.CreateTenantResponse.tenant:type_name -> homeport.v1.Tenant
-	14, // 10: homeport.v1.CreateTenantResponse.made:type_name -> homeport.v1.CommitResponse
-	11, // 11: homeport.v1.Op.add:type_name -> homeport.v1.Add
-	10, // 12: homeport.v1.CommitRequest.ops:type_name -> homeport.v1.Op
-	12, // 13: homeport.v1.CommitResponse.results:type_name -> homeport.v1.OpResult
-	22, // 14: homeport.v1.GetManyResponse.items:type_name -> homeport.v1.Record
-	10, // 15: homeport.v1.SnapshotResponse.ops:type_name -> homeport.v1.Op
-	22, // 16: homeport.v1.ListResponse.items:type_name -> homeport.v1.Record
-	0,  // 17: homeport.v1.ReadLogRequest.origin:type_name -> homeport.v1.Region
-	26, // 18: homeport.v1.ReadLogResponse.items:type_name -> homeport.v1.LogEntry
-	10, // 19: homeport.v1.LogEntry.ops:type_name -> homeport.v1.Op
-	4,  // 20: homeport.v1.LogEntry.tenants:type_name -> homeport.v1.Tenant
-	0,  // 21: homeport.v1.RoutesResponse.region:type_name -> homeport.v1.Region
-	29, // 22: homeport.v1.RoutesResponse.nodes:type_name -> homeport.v1.RouteNode
-	30, // 23: homeport.v1.RoutesResponse.shards:type_name -> homeport.v1.Route
-	24, // [24:24] is the sub-list for method output_type
-	24, // [24:24] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	15, // 10: homeport.v1.CreateTenantResponse.made:type_name -> homeport.v1.CommitResponse
+	12, // 11: homeport.v1.Op.add:type_name -> homeport.v1.Add
+	11, // 12: homeport.v1.Op.next:type_name -> homeport.v1.Next
+	10, // 13: homeport.v1.CommitRequest.ops:type_name -> homeport.v1.Op
+	13, // 14: homeport.v1.CommitResponse.results:type_name -> homeport.v1.OpResult
+	23, // 15: homeport.v1.GetManyResponse.items:type_name -> homeport.v1.Record
+	10, // 16: homeport.v1.SnapshotResponse.ops:type_name -> homeport.v1.Op
+	23, // 17: homeport.v1.ListResponse.items:type_name -> homeport.v1.Record
+	0,  // 18: homeport.v1.ReadLogRequest.origin:type_name -> homeport.v1.Region
+	27, // 19: homeport.v1.ReadLogResponse.items:type_name -> homeport.v1.LogEntry
+	10, // 20: homeport.v1.LogEntry.ops:type_name -> homeport.v1.Op
+	4,  // 21: homeport.v1.LogEntry.tenants:type_name -> homeport.v1.Tenant
+	0,  // 22: homeport.v1.RoutesResponse.region:type_name -> homeport.v1.Region
+	30, // 23: homeport.v1.RoutesResponse.nodes:type_name -> homeport.v1.RouteNode
+	31, // 24: homeport.v1.RoutesResponse.shards:type_name -> homeport.v1.Route
+	25, // [25:25] is the sub-list for method output_type
+	25, // [25:25] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_homeportv1_data_proto_init() }
@@ -3083,21 +3185,21 @@ func file_homeportv1_data_proto_init() {
 	file_homeportv1_data_proto_msgTypes[5].OneofWrappers = []any{}
 	file_homeportv1_data_proto_msgTypes[7].OneofWrappers = []any{}
 	file_homeportv1_data_proto_msgTypes[8].OneofWrappers = []any{}
-	file_homeportv1_data_proto_msgTypes[9].OneofWrappers = []any{}
 	file_homeportv1_data_proto_msgTypes[10].OneofWrappers = []any{}
 	file_homeportv1_data_proto_msgTypes[11].OneofWrappers = []any{}
-	file_homeportv1_data_proto_msgTypes[13].OneofWrappers = []any{}
-	file_homeportv1_data_proto_msgTypes[15].OneofWrappers = []any{}
-	file_homeportv1_data_proto_msgTypes[17].OneofWrappers = []any{}
-	file_homeportv1_data_proto_msgTypes[19].OneofWrappers = []any{}
-	file_homeportv1_data_proto_msgTypes[22].OneofWrappers = []any{}
+	file_homeportv1_data_proto_msgTypes[12].OneofWrappers = []any{}
+	file_homeportv1_data_proto_msgTypes[14].OneofWrappers = []any{}
+	file_homeportv1_data_proto_msgTypes[16].OneofWrappers = []any{}
+	file_homeportv1_data_proto_msgTypes[18].OneofWrappers = []any{}
+	file_homeportv1_data_proto_msgTypes[20].OneofWrappers = []any{}
+	file_homeportv1_data_proto_msgTypes[23].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_homeportv1_data_proto_rawDesc), len(file_homeportv1_data_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   29,
+			NumMessages:   30,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -199,6 +199,9 @@ func (r *Request) NewFeature() string {
 		return "a list with snapshot"
 	}
 	for _, op := range commit.GetOps() {
+		if op.GetNext() != nil {
+			return "the operation next"
+		}
 		if !PlainName(op.Key) {
 			return "a key with characters other than A-Za-z0-9._:-"
 		}

@@ -39,7 +39,7 @@ var rows = [][]string{
 	{"core/shard/rules"},
 	{"core/shard/cache"},
 	{"core/shard/salvage", "core/shard/rebuild"},
-	{"core/shard/ledger"},
+	{"core/shard/ledger", "core/shard/numbering"},
 	{"core/shard/keyspace"},
 	{"core/shard/schema", "core/shard/shardpb"},
 	{"core/region/lease"},

@@ -16,8 +16,8 @@ func CommitCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "commit TENANT [COMMIT]",
 		Short: "Apply several operations, all or none, and print the write's token",
-		Long: `COMMIT is JSON, as over HTTP: its "ops" may put, delete, add, merge and check. Without COMMIT it
-reads standard input. With --json it also prints each operation's result.`,
+		Long: `COMMIT is JSON, as over HTTP: its "ops" may put, delete, add, merge, check and take a next number.
+Without COMMIT it reads standard input. With --json it also prints each operation's result.`,
 		Example: `  homeport commit acme '{"ops": [{"check": "buyer:9"}, {"add": "stock:mug", "path": "/n", "by": -3}]}'
   homeport commit acme --idempotency-key order-8 < order.json`,
 		Args:              cobra.RangeArgs(1, 2),

@@ -2,6 +2,7 @@ package session
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"time"
@@ -120,7 +121,7 @@ func DescribeOps[Op interface {
 		text = "delete " + pb.PrintableKey(ops[0].GetKey())
 	}
 	if asked, is := any(ops[0]).(*pb.Op); is {
-		text = asked.Verb() + " " + pb.PrintableKey(asked.Key)
+		text = asked.Verb() + " " + pb.PrintableKey(cmp.Or(asked.GetNext().GetSequence(), asked.Key))
 	}
 	if len(ops) > 1 {
 		text += fmt.Sprintf(" and %d more", len(ops)-1)

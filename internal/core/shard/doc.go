@@ -27,7 +27,8 @@
 // that the store has reached the view, and answers the proposer (applied.go).
 //
 // What needs no running shard is in the packages beneath: schema declares the tables, keyspace encodes and reads them,
-// ledger says what an item is, salvage finds the writes that only an old or damaged replica has, and rebuild mends
+// ledger says what an item is, numbering which numbers a sequence gives,
+// salvage finds the writes that only an old or damaged replica has, and rebuild mends
 // damaged values.
 //
 // A topic has the same file name in each package: ledger*.go, damage*.go, rescue*.go and so on. What only finishes the

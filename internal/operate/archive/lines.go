@@ -40,6 +40,8 @@ type line struct {
 	Token     string
 	Landmark  string
 	History   []string
+	// Numbers is as in the pb.Tenant. Only a backup has it, from feature level 4 on.
+	Numbers *uint64
 	// LeftOut says why a backup lacks the tenant.
 	LeftOut string
 
@@ -74,6 +76,8 @@ func (l *line) member(name string) any {
 		return &l.Landmark
 	case "history":
 		return &l.History
+	case "numbers":
+		return &l.Numbers
 	case "left_out":
 		return &l.LeftOut
 	case "key":
@@ -119,6 +123,9 @@ func ownLine(t *pb.Tenant, at snapshot.Point, ofBackup bool) []byte {
 		b = fmt.Appendf(b, `,"creation":%d,"first_home":"%s","token":"%s"`, t.Creation, t.FirstHome.Name(), at.Token)
 		history, _ := json.Marshal(spellHistory(t))
 		b = fmt.Appendf(b, `,"landmark":"%s","history":%s`, landmarkOf(t), history)
+	}
+	if ofBackup && t.Numbers != nil {
+		b = fmt.Appendf(b, `,"numbers":%d`, *t.Numbers)
 	}
 	return append(b, "}\n"...)
 }
@@ -270,7 +277,7 @@ func parseLine(text []byte) (*line, error) {
 		l.home, err = pb.ParseRegion(l.Home)
 	case l.Home != "" || l.Epoch != 0 || l.Seq != 0 || l.MaxBytes != nil:
 		err = errors.New(`a record takes no "home", "epoch", "seq" or "max_bytes"; give its tenant a line of its own`)
-	case l.Creation != nil || l.FirstHome != "" || l.Token != "" || l.Landmark != "" || l.History != nil:
+	case l.Creation != nil || l.FirstHome != "" || l.Token != "" || l.Landmark != "" || l.History != nil || l.Numbers != nil:
 		err = errors.New(`a record takes no "creation"`)
 	case (l.Value == nil) == (l.Text == ""):
 		err = errors.New(`a record needs one of "value" and "text"`)

@@ -57,6 +57,9 @@ func (t *restoration) restore(ctx context.Context, s *slice) error {
 		if err := t.begin(ctx); err != nil {
 			return err
 		}
+		if err := t.passNumbers(ctx); err != nil {
+			return err
+		}
 	}
 	weight := min(t.weight, s.weight+sliceBytes)
 	if err := t.compared.enter(ctx, weight); err != nil {

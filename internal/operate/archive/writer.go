@@ -30,9 +30,10 @@ func (w *writer) commit(
 	bytes := 0
 	for _, op := range ops {
 		bytes += len(op.Key) + len(op.Value)
-		if op.Value == nil {
+		switch op.Verb() {
+		case "delete":
 			changed.Deleted++
-		} else {
+		case "put":
 			changed.Records++
 		}
 	}

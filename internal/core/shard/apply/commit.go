@@ -88,6 +88,7 @@ func (cm *committer) commit(c *Change, r *pb.CommitRequest, fingerprint uint64, 
 	entry := &cm.entry
 	entry.Tenant, entry.Ops = r.Tenant, made.Ops
 	entry.Asked, entry.Resolves = made.Asked, r.Resolves
+	entry.Numbers = made.Numbers
 	entry.IdempotencyKey, entry.Fingerprint = r.GetIdempotencyKey(), fingerprint
 	entry.Replaced = c.replacedByCommit(entry, made.Before)
 	offset := cm.write(c, entry, made.Before, added)
@@ -181,7 +182,7 @@ func (c *Change) describeCommit(tenant string, r *keyspace.IdempotencyRecord) *p
 	p := c.ShardState.Position(r.Origin, r.Offset)
 	return &pb.CommitResponse{
 		Token: p.Token(tenant), Etag: p.ETag(), Epoch: r.Epoch, Seq: r.Seq, Span: p.Incarnation + uint64(p.Term),
-		Results: decodeResults(r.Results),
+		Results: rules.DecodeResults(r.Results),
 	}
 }
 

@@ -1,14 +1,13 @@
 package apply
 
 import (
-	"encoding/binary"
+	"slices"
 
 	"tidewell.dev/homeport/internal/core/shard/keyspace"
 	"tidewell.dev/homeport/internal/core/shard/ledger"
 	"tidewell.dev/homeport/internal/core/shard/rules"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 	"tidewell.dev/homeport/internal/edit"
-	"tidewell.dev/homeport/internal/limits"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
@@ -25,7 +24,7 @@ func (cm *committer) workOut(c *Change, r *pb.CommitRequest, lost []*shardpb.Los
 		},
 		Unmet: func(op *edit.Op, stored []byte) error { return rules.Unmet(c.ShardState, op.Op, stored) },
 	}
-	made, refusal := w.WorkOut()
+	made, refusal := c.numberAndWorkOut(&w)
 	if refusal == nil {
 		return c.forEntry(&w, made), nil
 	}
@@ -35,44 +34,26 @@ func (cm *committer) workOut(c *Change, r *pb.CommitRequest, lost []*shardpb.Los
 	return rules.Outcome{}, refusal
 }
 
+// numberAndWorkOut is how a commit and its replay are both worked out.
+func (c *Change) numberAndWorkOut(w *rules.Working) (rules.Outcome, *pb.Error) {
+	numbers, refusal := c.takeNumbers(w)
+	if refusal != nil {
+		return rules.Outcome{}, refusal
+	}
+	made, refusal := w.WorkOut()
+	made.Numbers = numbers
+	return made, refusal
+}
+
 // forEntry compresses an outcome's documents, and adds what was asked.
 func (c *Change) forEntry(w *rules.Working, made rules.Outcome) rules.Outcome {
 	c.Charge(w.Left * rules.ChargePerByteLeft)
 	for _, op := range made.Ops {
 		op.Value = c.compress(w.Tenant, op.Value)
 	}
-	made.Asked = &shardpb.Asked{Ops: ledger.KeptOps(w.Commit), Results: encodeResults(w.Ops)}
+	made.Asked = &shardpb.Asked{Ops: ledger.KeptOps(w.Commit), Results: rules.EncodeResults(w.Ops)}
+	if slices.ContainsFunc(w.Ops, hasNumber) {
+		made.Asked.NumberedFrom = c.current(w.Tenant).OriginalEpoch()
+	}
 	return made
-}
-
-// encodeResults gives the number of operations, and then the index and the sum of each add.
-func encodeResults(ops []edit.Op) []byte {
-	b := binary.AppendUvarint(nil, uint64(len(ops)))
-	for _, op := range ops {
-		if op.Sum != nil {
-			b = binary.AppendUvarint(b, uint64(op.Index))
-			b = binary.AppendUvarint(b, uint64(*op.Sum))
-		}
-	}
-	return b
-}
-
-func decodeResults(encoded string) []*pb.OpResult {
-	if encoded == "" {
-		return nil
-	}
-	var count uint64
-	rest := keyspace.Uvarints([]byte(encoded), &count)
-	results := make([]*pb.OpResult, min(count, limits.CommitOps))
-	for i := range results {
-		results[i] = &pb.OpResult{}
-	}
-	for len(rest) > 0 {
-		var index, sum uint64
-		rest = keyspace.Uvarints(rest, &index, &sum)
-		if index < uint64(len(results)) {
-			results[index].Value = new(int64(sum))
-		}
-	}
-	return results
 }

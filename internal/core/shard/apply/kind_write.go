@@ -37,6 +37,7 @@ func (writeKind) enact(c *Change, l *ledgerWriter, origin pb.Region, offset uint
 	}
 	l.keepTombstones(c, e)
 	c.keepMarks(e, 1)
+	c.keepNumbers(origin, offset, e)
 	t.Seq = e.Seq
 	t.LastOrigin = origin
 	t.LastOffset = offset
@@ -61,6 +62,7 @@ func (writeKind) retract(c *Change, l *ledgerWriter, e *shardpb.Entry) {
 	}
 	l.dropTombstones(c, e)
 	c.keepMarks(e, -1)
+	c.retractNumbers(e)
 	t := c.Edit(e.Tenant)
 	t.Seq = e.Seq - 1
 	t.LastOrigin = e.Undo.LastOrigin

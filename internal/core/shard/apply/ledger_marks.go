@@ -22,7 +22,7 @@ func marksLeft(r *edit.Record) (marks []rules.FieldMark) {
 	for _, op := range r.Ops {
 		op.Fields(func(f edit.Field, set bool) {
 			switch {
-			case set && op.Merge:
+			case set && op.Sets():
 				marks = append(marks, rules.FieldMark{Field: f, Kind: rules.MarkMerged})
 			case set:
 				marks = append(marks, rules.FieldMark{Field: f, Kind: rules.MarkAdded})

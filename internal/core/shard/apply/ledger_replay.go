@@ -208,12 +208,14 @@ func (rs *resolver) replayWrite(c *Change, item *shardpb.Item, v rules.Verdict, 
 		}
 	}
 	overrides := !c.dry && c.ReplayOverrides(item, before)
+	var numbers *shardpb.NumbersChange
 	if w.Asked != nil {
 		made, e := c.workOutAgain(item)
 		if e != nil {
 			return e
 		}
 		w.Ops, w.Asked = made.Ops, made.Asked
+		numbers = made.Numbers
 	}
 	added, e := rs.committer.withinQuota(c, w.Tenant, w.Ops, before)
 	if e != nil || c.dry {
@@ -231,7 +233,7 @@ func (rs *resolver) replayWrite(c *Change, item *shardpb.Item, v rules.Verdict, 
 			Item: ledger.NameOf(item), State: ledger.Replayed, Actor: r.Actor, Order: r.Order,
 			RemadeBy: seq, Replaced: replaced, Beneath: under,
 		}},
-		Asked: w.Asked, Resolves: w.Resolves, Marks: marks,
+		Asked: w.Asked, Resolves: w.Resolves, Marks: marks, Numbers: numbers,
 	}, before, added)
 	if c.AfterFirstRelease {
 		rs.closeWholeOf(c, item)
@@ -273,8 +275,12 @@ func (c *Change) outOfOrder(item *shardpb.Item, records [][]byte) *pb.Error {
 
 // workOutAgain returns what the replay of a loaded item writes.
 func (c *Change) workOutAgain(item *shardpb.Item) (rules.Outcome, *pb.Error) {
+	if c.MayShareNumbers(item, c.current(item.Write.Tenant)) {
+		return rules.Outcome{}, pb.Errorf(pb.Code_CODE_PRECONDITION_FAILED, "this write's number may have been given to "+
+			"another, by a rival takeover or before a loss of disks; send a commit that resolves it, which takes a new one")
+	}
 	w := c.Judging(item, c.WatchOf(item.Write.Tenant)).Reworking(c)
-	made, refusal := w.WorkOut()
+	made, refusal := c.numberAndWorkOut(w)
 	if refusal != nil {
 		return rules.Outcome{}, refusal
 	}

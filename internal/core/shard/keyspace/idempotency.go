@@ -73,6 +73,9 @@ func Fingerprint(ops []*pb.Op, resolves ...string) (sum uint64) {
 		if !op.Replaces() {
 			sum = xxh3.HashSeed(codec.Encode(op.Add), xxh3.HashStringSeed("\x00"+op.Verb(), sum))
 		}
+		if op.Next != nil {
+			sum = xxh3.HashSeed(codec.Encode(op.Next), sum)
+		}
 	}
 	if !slices.ContainsFunc(ops, func(op *pb.Op) bool { return !op.Check }) {
 		for _, op := range ops {

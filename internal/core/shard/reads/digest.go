@@ -70,7 +70,9 @@ func (r *Reading) Digest(byTenant bool) *pb.Response {
 				}
 				return r.shard.Ahead.Load().Interruptions == r.View.Interruptions
 			})
-			tables[t.String()] = total
+			if t != schema.Sequences || total != (sum{}) { // Release 0.3.0 lacks that table, and must get the same digest.
+				tables[t.String()] = total
+			}
 		}
 	})
 	setTables(digest, tables)

@@ -34,7 +34,7 @@ func (r *Reading) listTenants(q *pb.ListTenantsRequest) *pb.Response {
 		case p.Take(0):
 			item := r.shard.DescribeTenant(name, t)
 			if q.Latest {
-				item.Token = r.token(name, t)
+				item.Token, item.Numbers = r.token(name, t), r.HighestNumber(name, t, r.View.ShardState)
 			}
 			list.Items = append(list.Items, item)
 		default:

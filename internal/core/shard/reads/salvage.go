@@ -146,6 +146,9 @@ func (r *Reading) completeFromCommands(writes map[uint64]*shardpb.Entry, lost Of
 		}
 		if answer := r.FindIdempotencyRecord(commit.Tenant, commit.GetIdempotencyKey()); answer != nil {
 			if answer.Fingerprint == command.Fingerprint && answer.Origin == r.shard.Region && lost.First <= answer.Offset && answer.Offset <= lost.Last {
+				if sent.Asked != nil { // It keeps its numbers.
+					sent.Asked.Results = []byte(answer.Results)
+				}
 				certain[answer.Offset] = made(answer.Epoch, answer.Seq, false)
 			}
 			continue

@@ -314,7 +314,7 @@ func (r *Reading) presentTenant(q *pb.GetTenantRequest) *pb.Response {
 	t := r.shard.DescribeTenant(q.Tenant, reached)
 	t.History = r.EpochChanges(q.Tenant)
 	if q.Latest {
-		t.Token = r.token(q.Tenant, reached)
+		t.Token, t.Numbers = r.token(q.Tenant, reached), r.HighestNumber(q.Tenant, reached, r.View.ShardState)
 	}
 	return &pb.Response{Body: &pb.Response_Tenant{Tenant: t}}
 }

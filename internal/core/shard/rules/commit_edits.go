@@ -13,7 +13,7 @@ import (
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
-// A commit with an add, a merge, a check or an `if` is worked out where it is applied, by each replica of the owner.
+// A commit with an add, a merge, a next, a check or an `if` is worked out where it is applied, by each replica of the owner.
 // Nothing can come between reading a record and writing it, so writers never race, wherever they are.
 //
 // Its entry has the outcome: one put or delete for each record that it changed, and none if it only checked. So the
@@ -35,9 +35,10 @@ func (s *Source) Charge(bytes int) {
 
 // Outcome is what a commit that its records allow would write.
 type Outcome struct {
-	Ops    []*pb.Op
-	Before [][]byte       // the stored record that each replaces
-	Asked  *shardpb.Asked // nil unless it was worked out
+	Ops     []*pb.Op
+	Before  [][]byte               // the stored record that each replaces
+	Asked   *shardpb.Asked         // nil unless it was worked out
+	Numbers *shardpb.NumbersChange // nil unless it took any
 }
 
 // Working is a commit that is being worked out on its tenant's records.
@@ -106,7 +107,7 @@ func (w *Working) apply(r *edit.Record, stored []byte) (document []byte, _ *pb.E
 		w.Charge(size)
 	}
 	for _, op := range r.Ops {
-		op.Failure = w.Unmet(op, stored)
+		op.Failure = cmp.Or(op.Failure, w.Unmet(op, stored))
 	}
 	document = r.Apply(document)
 	w.Charge(r.Visited * chargePerMember)

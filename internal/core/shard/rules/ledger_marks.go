@@ -60,7 +60,7 @@ func Adds(r *edit.Record) bool {
 }
 
 func Merges(r *edit.Record) bool {
-	return slices.ContainsFunc(r.Ops, func(op *edit.Op) bool { return op.Merge })
+	return slices.ContainsFunc(r.Ops, func(op *edit.Op) bool { return op.Sets() })
 }
 
 // marksMinded returns those that a record's edits conflict with.
@@ -68,10 +68,10 @@ func marksMinded(r *edit.Record) (marks []FieldMark) {
 	for _, op := range r.Ops {
 		op.Fields(func(f edit.Field, set bool) {
 			marks = append(marks, FieldMark{f, MarkMerged})
-			if op.Merge {
+			if op.Sets() {
 				marks = append(marks, FieldMark{f, MarkAdded})
 			}
-			if op.Merge && set {
+			if op.Sets() && set {
 				marks = append(marks, FieldMark{f, MarkPassed})
 			}
 		})

@@ -19,7 +19,7 @@ import (
 // that looks at such a mark does not hold for an earlier stranded commit that has an add, whatever has been written
 // since. An add overrides nothing, because it is worked out on the record as it is.
 
-var errRestsOnOverride = edit.Failf(pb.ReasonIf, "has had an earlier stranded write made over other contents than it found, " +
+var errRestsOnOverride = edit.Failf(pb.ReasonIf, "has had an earlier stranded write made over other contents than it found, "+
 	"so this write's condition cannot tell whether its add would count twice; send a commit in its place")
 
 // The marks of an override on a whole record. A put or a delete leaves the first two, and the third if it changes
@@ -120,7 +120,7 @@ func (s *Source) MarksOfOverride(w *shardpb.Entry, seq uint64, before [][]byte) 
 // fieldsOverridden returns the marks for the fields that a record's merges set, and for those on the way there.
 func fieldsOverridden(r *edit.Record) (marks []FieldMark) {
 	for _, op := range r.Ops {
-		if !op.Merge {
+		if !op.Sets() {
 			continue
 		}
 		op.Fields(func(f edit.Field, set bool) {

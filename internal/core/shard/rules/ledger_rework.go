@@ -45,9 +45,10 @@ func indexByKey(ops []*pb.Op) map[string]int {
 	return index
 }
 
-// wholeAsked is parseAsked, and gives each put its document back.
+// wholeAsked is parseAsked, and gives each put its document back, and each next its number.
 func (s *Source) wholeAsked(w *shardpb.Entry) *edit.Commit {
 	commit, written := s.parseAsked(w), indexByKey(w.Ops)
+	giveKeptNumbers(commit, w.Asked)
 	for _, r := range commit.Records {
 		if last := r.LastChange(); last != nil && last.Replaces() {
 			last.Op = ledger.WithValue(last.Op, s.Decompress(w.Tenant, w.Ops[written[r.Key]].Value))
@@ -97,7 +98,7 @@ func (j Judging) Reworking(now present) *Working {
 	}
 }
 
-var errWouldAddTwice = edit.Failf(pb.ReasonETag, "does not meet this write's condition, " +
+var errWouldAddTwice = edit.Failf(pb.ReasonETag, "does not meet this write's condition, "+
 	"and force does not pass that, since the write's add might count twice")
 
 // AddsUnderCondition reports whether a loaded write has an add, and a change with if_match or if_absent.
@@ -208,8 +209,12 @@ func (s *Source) describeAsked(w *shardpb.Entry) (ops []*pb.Op, size int) {
 		return nil, 0
 	}
 	for _, op := range s.wholeAsked(w).Ops {
-		ops = append(ops, op.CloneVT())
-		size += op.SizeVT()
+		described := op.CloneVT()
+		if op.Sum != nil {
+			described.Next.Number = uint64(*op.Sum)
+		}
+		ops = append(ops, described)
+		size += described.SizeVT()
 	}
 	return ops, size
 }

@@ -6,6 +6,8 @@ var (
 	Tenants = declare('t', "tenants", Shared, ByTenant, Labelled, Essential)
 	// Records maps a tenant, 0 and a key to a record.
 	Records = declare('r', "records", Shared, ByTenant, Labelled, Dispensable)
+	// Sequences maps a tenant to its Numbers, and a tenant, 0 and a sequence's name to its count.
+	Sequences = declare('n', "sequences", Shared, ByTenant, Unlabelled, Essential)
 	// History maps a tenant to its latest epochs.
 	History = declare('h', "history", Shared, ByTenant, Unlabelled, Essential)
 	// CreatedHere maps a tenant that this region created to the offset of that in the outbox.

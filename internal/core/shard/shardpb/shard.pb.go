@@ -3408,6 +3408,8 @@ type Entry struct {
 	Asked *Asked `protobuf:"bytes,21,opt,name=asked,proto3" json:"asked,omitempty"`
 	// Of a write to a watched tenant.
 	Marks []*MarkChange `protobuf:"bytes,22,rep,name=marks,proto3" json:"marks,omitempty"`
+	// Of a write that took numbers.
+	Numbers *NumbersChange `protobuf:"bytes,27,opt,name=numbers,proto3" json:"numbers,omitempty"`
 	// Of a change of the tenant's quota.
 	MaxBytes    *uint64 `protobuf:"varint,80,opt,name=max_bytes,json=maxBytes,proto3,oneof" json:"max_bytes,omitempty"`
 	WasMaxBytes *uint64 `protobuf:"varint,81,opt,name=was_max_bytes,json=wasMaxBytes,proto3,oneof" json:"was_max_bytes,omitempty"`
@@ -3704,6 +3706,13 @@ func (x *Entry) GetAsked() *Asked {
 func (x *Entry) GetMarks() []*MarkChange {
 	if x != nil {
 		return x.Marks
+	}
+	return nil
+}
+
+func (x *Entry) GetNumbers() *NumbersChange {
+	if x != nil {
+		return x.Numbers
 	}
 	return nil
 }
@@ -4345,7 +4354,9 @@ type Asked struct {
 	// A put that is its record's last change lacks its document, which the write's own ops have.
 	Ops []byte `protobuf:"bytes,1,opt,name=ops,proto3" json:"ops,omitempty"`
 	// As in the write's idempotency record.
-	Results       []byte `protobuf:"bytes,2,opt,name=results,proto3" json:"results,omitempty"`
+	Results []byte `protobuf:"bytes,2,opt,name=results,proto3" json:"results,omitempty"`
+	// If those have numbers: the original epoch of the tenant whose sequences gave them.
+	NumberedFrom  uint64 `protobuf:"varint,3,opt,name=numbered_from,json=numberedFrom,proto3" json:"numbered_from,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4394,6 +4405,258 @@ func (x *Asked) GetResults() []byte {
 	return nil
 }
 
+func (x *Asked) GetNumberedFrom() uint64 {
+	if x != nil {
+		return x.NumberedFrom
+	}
+	return 0
+}
+
+// Numbers is what a tenant's sequences share. See package numbering.
+type Numbers struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// What is added to a sequence's count.
+	Shift uint64 `protobuf:"varint,1,opt,name=shift,proto3" json:"shift,omitempty"`
+	// The tenant's epoch at its last number, and the epoch that the shift was last raised for.
+	Epoch      uint64 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	ShiftedFor uint64 `protobuf:"varint,3,opt,name=shifted_for,json=shiftedFor,proto3" json:"shifted_for,omitempty"`
+	// How many sequences it has, and the sum of their counts.
+	Sequences uint32 `protobuf:"varint,4,opt,name=sequences,proto3" json:"sequences,omitempty"`
+	Given     uint64 `protobuf:"varint,5,opt,name=given,proto3" json:"given,omitempty"`
+	// The write that last changed this.
+	LastOrigin homeportv1.Region `protobuf:"varint,6,opt,name=last_origin,json=lastOrigin,proto3,enum=homeport.v1.Region" json:"last_origin,omitempty"`
+	LastOffset uint64            `protobuf:"varint,7,opt,name=last_offset,json=lastOffset,proto3" json:"last_offset,omitempty"`
+	// How many of the given numbers the other region is known to have, and how many it will have with that offset.
+	Delivered     uint64 `protobuf:"varint,8,opt,name=delivered,proto3" json:"delivered,omitempty"`
+	Awaited       uint64 `protobuf:"varint,9,opt,name=awaited,proto3" json:"awaited,omitempty"`
+	AwaitedOffset uint64 `protobuf:"varint,10,opt,name=awaited_offset,json=awaitedOffset,proto3" json:"awaited_offset,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Numbers) Reset() {
+	*x = Numbers{}
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[38]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Numbers) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Numbers) ProtoMessage() {}
+
+func (x *Numbers) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[38]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Numbers.ProtoReflect.Descriptor instead.
+func (*Numbers) Descriptor() ([]byte, []int) {
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{38}
+}
+
+func (x *Numbers) GetShift() uint64 {
+	if x != nil {
+		return x.Shift
+	}
+	return 0
+}
+
+func (x *Numbers) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *Numbers) GetShiftedFor() uint64 {
+	if x != nil {
+		return x.ShiftedFor
+	}
+	return 0
+}
+
+func (x *Numbers) GetSequences() uint32 {
+	if x != nil {
+		return x.Sequences
+	}
+	return 0
+}
+
+func (x *Numbers) GetGiven() uint64 {
+	if x != nil {
+		return x.Given
+	}
+	return 0
+}
+
+func (x *Numbers) GetLastOrigin() homeportv1.Region {
+	if x != nil {
+		return x.LastOrigin
+	}
+	return homeportv1.Region(0)
+}
+
+func (x *Numbers) GetLastOffset() uint64 {
+	if x != nil {
+		return x.LastOffset
+	}
+	return 0
+}
+
+func (x *Numbers) GetDelivered() uint64 {
+	if x != nil {
+		return x.Delivered
+	}
+	return 0
+}
+
+func (x *Numbers) GetAwaited() uint64 {
+	if x != nil {
+		return x.Awaited
+	}
+	return 0
+}
+
+func (x *Numbers) GetAwaitedOffset() uint64 {
+	if x != nil {
+		return x.AwaitedOffset
+	}
+	return 0
+}
+
+// NumbersChange has a write's changes of the table of sequences, with what they replace.
+type NumbersChange struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Absent before the tenant's first number.
+	Was *Numbers `protobuf:"bytes,1,opt,name=was,proto3" json:"was,omitempty"`
+	// Without its last write, which is this one.
+	Now           *Numbers       `protobuf:"bytes,2,opt,name=now,proto3" json:"now,omitempty"`
+	Counts        []*CountChange `protobuf:"bytes,3,rep,name=counts,proto3" json:"counts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NumbersChange) Reset() {
+	*x = NumbersChange{}
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[39]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NumbersChange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NumbersChange) ProtoMessage() {}
+
+func (x *NumbersChange) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[39]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NumbersChange.ProtoReflect.Descriptor instead.
+func (*NumbersChange) Descriptor() ([]byte, []int) {
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{39}
+}
+
+func (x *NumbersChange) GetWas() *Numbers {
+	if x != nil {
+		return x.Was
+	}
+	return nil
+}
+
+func (x *NumbersChange) GetNow() *Numbers {
+	if x != nil {
+		return x.Now
+	}
+	return nil
+}
+
+func (x *NumbersChange) GetCounts() []*CountChange {
+	if x != nil {
+		return x.Counts
+	}
+	return nil
+}
+
+type CountChange struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Sequence      string                 `protobuf:"bytes,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	Was           uint64                 `protobuf:"varint,2,opt,name=was,proto3" json:"was,omitempty"`
+	Now           uint64                 `protobuf:"varint,3,opt,name=now,proto3" json:"now,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CountChange) Reset() {
+	*x = CountChange{}
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[40]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CountChange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CountChange) ProtoMessage() {}
+
+func (x *CountChange) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[40]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CountChange.ProtoReflect.Descriptor instead.
+func (*CountChange) Descriptor() ([]byte, []int) {
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{40}
+}
+
+func (x *CountChange) GetSequence() string {
+	if x != nil {
+		return x.Sequence
+	}
+	return ""
+}
+
+func (x *CountChange) GetWas() uint64 {
+	if x != nil {
+		return x.Was
+	}
+	return 0
+}
+
+func (x *CountChange) GetNow() uint64 {
+	if x != nil {
+		return x.Now
+	}
+	return 0
+}
+
 // Mark says which writes have edited a field of a record, or any part of it, by their seqs. See marks.go.
 type Mark struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -4417,7 +4680,7 @@ type Mark struct {
 
 func (x *Mark) Reset() {
 	*x = Mark{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[38]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4429,7 +4692,7 @@ func (x *Mark) String() string {
 func (*Mark) ProtoMessage() {}
 
 func (x *Mark) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[38]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4442,7 +4705,7 @@ func (x *Mark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mark.ProtoReflect.Descriptor instead.
 func (*Mark) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{38}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Mark) GetClient() uint64 {
@@ -4522,7 +4785,7 @@ type MarkChange struct {
 
 func (x *MarkChange) Reset() {
 	*x = MarkChange{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[39]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4534,7 +4797,7 @@ func (x *MarkChange) String() string {
 func (*MarkChange) ProtoMessage() {}
 
 func (x *MarkChange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[39]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4547,7 +4810,7 @@ func (x *MarkChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarkChange.ProtoReflect.Descriptor instead.
 func (*MarkChange) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{39}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *MarkChange) GetName() []byte {
@@ -4590,7 +4853,7 @@ type KeyedRequest struct {
 
 func (x *KeyedRequest) Reset() {
 	*x = KeyedRequest{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[40]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4602,7 +4865,7 @@ func (x *KeyedRequest) String() string {
 func (*KeyedRequest) ProtoMessage() {}
 
 func (x *KeyedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[40]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4615,7 +4878,7 @@ func (x *KeyedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyedRequest.ProtoReflect.Descriptor instead.
 func (*KeyedRequest) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{40}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *KeyedRequest) GetKeyHash() []byte {
@@ -4647,7 +4910,7 @@ type Setting struct {
 
 func (x *Setting) Reset() {
 	*x = Setting{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[41]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4659,7 +4922,7 @@ func (x *Setting) String() string {
 func (*Setting) ProtoMessage() {}
 
 func (x *Setting) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[41]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4672,7 +4935,7 @@ func (x *Setting) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Setting.ProtoReflect.Descriptor instead.
 func (*Setting) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{41}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Setting) GetTenant() string {
@@ -4739,7 +5002,7 @@ type Decision struct {
 
 func (x *Decision) Reset() {
 	*x = Decision{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[42]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4751,7 +5014,7 @@ func (x *Decision) String() string {
 func (*Decision) ProtoMessage() {}
 
 func (x *Decision) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[42]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4764,7 +5027,7 @@ func (x *Decision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decision.ProtoReflect.Descriptor instead.
 func (*Decision) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{42}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Decision) GetOrigin() homeportv1.Region {
@@ -4910,7 +5173,7 @@ type KeyList struct {
 
 func (x *KeyList) Reset() {
 	*x = KeyList{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[43]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4922,7 +5185,7 @@ func (x *KeyList) String() string {
 func (*KeyList) ProtoMessage() {}
 
 func (x *KeyList) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[43]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4935,7 +5198,7 @@ func (x *KeyList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyList.ProtoReflect.Descriptor instead.
 func (*KeyList) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{43}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *KeyList) GetStart() []byte {
@@ -5011,7 +5274,7 @@ type FirstStranded struct {
 
 func (x *FirstStranded) Reset() {
 	*x = FirstStranded{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[44]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5023,7 +5286,7 @@ func (x *FirstStranded) String() string {
 func (*FirstStranded) ProtoMessage() {}
 
 func (x *FirstStranded) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[44]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5036,7 +5299,7 @@ func (x *FirstStranded) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FirstStranded.ProtoReflect.Descriptor instead.
 func (*FirstStranded) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{44}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *FirstStranded) GetEpoch() uint64 {
@@ -5071,7 +5334,7 @@ type Undo struct {
 
 func (x *Undo) Reset() {
 	*x = Undo{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[45]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5083,7 +5346,7 @@ func (x *Undo) String() string {
 func (*Undo) ProtoMessage() {}
 
 func (x *Undo) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[45]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5096,7 +5359,7 @@ func (x *Undo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Undo.ProtoReflect.Descriptor instead.
 func (*Undo) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{45}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *Undo) GetBefore() [][]byte {
@@ -5149,7 +5412,7 @@ type Handover struct {
 
 func (x *Handover) Reset() {
 	*x = Handover{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[46]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5161,7 +5424,7 @@ func (x *Handover) String() string {
 func (*Handover) ProtoMessage() {}
 
 func (x *Handover) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[46]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5174,7 +5437,7 @@ func (x *Handover) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Handover.ProtoReflect.Descriptor instead.
 func (*Handover) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{46}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *Handover) GetTenant() string {
@@ -5269,7 +5532,7 @@ type Resolution struct {
 
 func (x *Resolution) Reset() {
 	*x = Resolution{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[47]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5281,7 +5544,7 @@ func (x *Resolution) String() string {
 func (*Resolution) ProtoMessage() {}
 
 func (x *Resolution) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[47]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5294,7 +5557,7 @@ func (x *Resolution) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resolution.ProtoReflect.Descriptor instead.
 func (*Resolution) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{47}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *Resolution) GetItem() []byte {
@@ -5366,7 +5629,7 @@ type Beneath struct {
 
 func (x *Beneath) Reset() {
 	*x = Beneath{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[48]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5378,7 +5641,7 @@ func (x *Beneath) String() string {
 func (*Beneath) ProtoMessage() {}
 
 func (x *Beneath) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[48]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5391,7 +5654,7 @@ func (x *Beneath) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Beneath.ProtoReflect.Descriptor instead.
 func (*Beneath) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{48}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *Beneath) GetSeq() uint64 {
@@ -5456,7 +5719,7 @@ type Item struct {
 
 func (x *Item) Reset() {
 	*x = Item{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[49]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5468,7 +5731,7 @@ func (x *Item) String() string {
 func (*Item) ProtoMessage() {}
 
 func (x *Item) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[49]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5481,7 +5744,7 @@ func (x *Item) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Item.ProtoReflect.Descriptor instead.
 func (*Item) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{49}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *Item) GetWrite() *Entry {
@@ -5682,7 +5945,7 @@ type Diverged struct {
 
 func (x *Diverged) Reset() {
 	*x = Diverged{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[50]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5694,7 +5957,7 @@ func (x *Diverged) String() string {
 func (*Diverged) ProtoMessage() {}
 
 func (x *Diverged) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[50]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5707,7 +5970,7 @@ func (x *Diverged) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Diverged.ProtoReflect.Descriptor instead.
 func (*Diverged) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{50}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *Diverged) GetGroupEnd() uint64 {
@@ -5750,7 +6013,7 @@ type ItemOutline struct {
 
 func (x *ItemOutline) Reset() {
 	*x = ItemOutline{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[51]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5762,7 +6025,7 @@ func (x *ItemOutline) String() string {
 func (*ItemOutline) ProtoMessage() {}
 
 func (x *ItemOutline) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[51]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5775,7 +6038,7 @@ func (x *ItemOutline) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ItemOutline.ProtoReflect.Descriptor instead.
 func (*ItemOutline) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{51}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *ItemOutline) GetWrite() []byte {
@@ -5817,7 +6080,7 @@ type Watch struct {
 
 func (x *Watch) Reset() {
 	*x = Watch{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[52]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5829,7 +6092,7 @@ func (x *Watch) String() string {
 func (*Watch) ProtoMessage() {}
 
 func (x *Watch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[52]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5842,7 +6105,7 @@ func (x *Watch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Watch.ProtoReflect.Descriptor instead.
 func (*Watch) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{52}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *Watch) GetPeriods() []*WatchPeriod {
@@ -5897,7 +6160,7 @@ type WatchPeriod struct {
 
 func (x *WatchPeriod) Reset() {
 	*x = WatchPeriod{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[53]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5909,7 +6172,7 @@ func (x *WatchPeriod) String() string {
 func (*WatchPeriod) ProtoMessage() {}
 
 func (x *WatchPeriod) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[53]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5922,7 +6185,7 @@ func (x *WatchPeriod) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchPeriod.ProtoReflect.Descriptor instead.
 func (*WatchPeriod) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{53}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *WatchPeriod) GetTerm() uint64 {
@@ -5975,7 +6238,7 @@ type Fork struct {
 
 func (x *Fork) Reset() {
 	*x = Fork{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[54]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5987,7 +6250,7 @@ func (x *Fork) String() string {
 func (*Fork) ProtoMessage() {}
 
 func (x *Fork) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[54]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6000,7 +6263,7 @@ func (x *Fork) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fork.ProtoReflect.Descriptor instead.
 func (*Fork) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{54}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *Fork) GetTerm() uint64 {
@@ -6041,7 +6304,7 @@ type SameKeyItems struct {
 
 func (x *SameKeyItems) Reset() {
 	*x = SameKeyItems{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[55]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6053,7 +6316,7 @@ func (x *SameKeyItems) String() string {
 func (*SameKeyItems) ProtoMessage() {}
 
 func (x *SameKeyItems) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[55]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6066,7 +6329,7 @@ func (x *SameKeyItems) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SameKeyItems.ProtoReflect.Descriptor instead.
 func (*SameKeyItems) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{55}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *SameKeyItems) GetItems() [][]byte {
@@ -6210,7 +6473,7 @@ type State struct {
 
 func (x *State) Reset() {
 	*x = State{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[56]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6222,7 +6485,7 @@ func (x *State) String() string {
 func (*State) ProtoMessage() {}
 
 func (x *State) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[56]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6235,7 +6498,7 @@ func (x *State) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use State.ProtoReflect.Descriptor instead.
 func (*State) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{56}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *State) GetShardState() *ownership.ShardState {
@@ -6747,7 +7010,7 @@ type Leftover struct {
 
 func (x *Leftover) Reset() {
 	*x = Leftover{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[57]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6759,7 +7022,7 @@ func (x *Leftover) String() string {
 func (*Leftover) ProtoMessage() {}
 
 func (x *Leftover) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[57]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6772,7 +7035,7 @@ func (x *Leftover) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Leftover.ProtoReflect.Descriptor instead.
 func (*Leftover) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{57}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *Leftover) GetTenant() string {
@@ -6804,7 +7067,7 @@ type Replay struct {
 
 func (x *Replay) Reset() {
 	*x = Replay{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[58]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6816,7 +7079,7 @@ func (x *Replay) String() string {
 func (*Replay) ProtoMessage() {}
 
 func (x *Replay) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[58]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6829,7 +7092,7 @@ func (x *Replay) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Replay.ProtoReflect.Descriptor instead.
 func (*Replay) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{58}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *Replay) GetAfter() uint64 {
@@ -6864,7 +7127,7 @@ type LogEnds struct {
 
 func (x *LogEnds) Reset() {
 	*x = LogEnds{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[59]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6876,7 +7139,7 @@ func (x *LogEnds) String() string {
 func (*LogEnds) ProtoMessage() {}
 
 func (x *LogEnds) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[59]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6889,7 +7152,7 @@ func (x *LogEnds) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogEnds.ProtoReflect.Descriptor instead.
 func (*LogEnds) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{59}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *LogEnds) GetEast() uint64 {
@@ -6921,7 +7184,7 @@ type KeyAges struct {
 
 func (x *KeyAges) Reset() {
 	*x = KeyAges{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[60]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6933,7 +7196,7 @@ func (x *KeyAges) String() string {
 func (*KeyAges) ProtoMessage() {}
 
 func (x *KeyAges) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[60]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6946,7 +7209,7 @@ func (x *KeyAges) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyAges.ProtoReflect.Descriptor instead.
 func (*KeyAges) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{60}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *KeyAges) GetOldThrough() uint64 {
@@ -6982,7 +7245,7 @@ type KeyDoubts struct {
 
 func (x *KeyDoubts) Reset() {
 	*x = KeyDoubts{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[61]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6994,7 +7257,7 @@ func (x *KeyDoubts) String() string {
 func (*KeyDoubts) ProtoMessage() {}
 
 func (x *KeyDoubts) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[61]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7007,7 +7270,7 @@ func (x *KeyDoubts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyDoubts.ProtoReflect.Descriptor instead.
 func (*KeyDoubts) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{61}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *KeyDoubts) GetThrough() *LogEnds {
@@ -7044,7 +7307,7 @@ type KeyBracket struct {
 
 func (x *KeyBracket) Reset() {
 	*x = KeyBracket{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[62]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7056,7 +7319,7 @@ func (x *KeyBracket) String() string {
 func (*KeyBracket) ProtoMessage() {}
 
 func (x *KeyBracket) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[62]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7069,7 +7332,7 @@ func (x *KeyBracket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyBracket.ProtoReflect.Descriptor instead.
 func (*KeyBracket) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{62}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *KeyBracket) GetFirst() uint64 {
@@ -7106,7 +7369,7 @@ type GenerationEnd struct {
 
 func (x *GenerationEnd) Reset() {
 	*x = GenerationEnd{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[63]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7118,7 +7381,7 @@ func (x *GenerationEnd) String() string {
 func (*GenerationEnd) ProtoMessage() {}
 
 func (x *GenerationEnd) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[63]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7131,7 +7394,7 @@ func (x *GenerationEnd) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GenerationEnd.ProtoReflect.Descriptor instead.
 func (*GenerationEnd) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{63}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *GenerationEnd) GetGeneration() uint32 {
@@ -7167,7 +7430,7 @@ type HeldGenerations struct {
 
 func (x *HeldGenerations) Reset() {
 	*x = HeldGenerations{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[64]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7179,7 +7442,7 @@ func (x *HeldGenerations) String() string {
 func (*HeldGenerations) ProtoMessage() {}
 
 func (x *HeldGenerations) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[64]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7192,7 +7455,7 @@ func (x *HeldGenerations) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeldGenerations.ProtoReflect.Descriptor instead.
 func (*HeldGenerations) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{64}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *HeldGenerations) GetTerm() uint64 {
@@ -7234,7 +7497,7 @@ type TakeoverRecord struct {
 
 func (x *TakeoverRecord) Reset() {
 	*x = TakeoverRecord{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[65]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7246,7 +7509,7 @@ func (x *TakeoverRecord) String() string {
 func (*TakeoverRecord) ProtoMessage() {}
 
 func (x *TakeoverRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[65]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7259,7 +7522,7 @@ func (x *TakeoverRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TakeoverRecord.ProtoReflect.Descriptor instead.
 func (*TakeoverRecord) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{65}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *TakeoverRecord) GetTerm() uint64 {
@@ -7343,7 +7606,7 @@ type OrderRecord struct {
 
 func (x *OrderRecord) Reset() {
 	*x = OrderRecord{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[66]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7355,7 +7618,7 @@ func (x *OrderRecord) String() string {
 func (*OrderRecord) ProtoMessage() {}
 
 func (x *OrderRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[66]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7368,7 +7631,7 @@ func (x *OrderRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OrderRecord.ProtoReflect.Descriptor instead.
 func (*OrderRecord) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{66}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *OrderRecord) GetOrder() uint64 {
@@ -7464,7 +7727,7 @@ type Milestone struct {
 
 func (x *Milestone) Reset() {
 	*x = Milestone{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[67]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7476,7 +7739,7 @@ func (x *Milestone) String() string {
 func (*Milestone) ProtoMessage() {}
 
 func (x *Milestone) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[67]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7489,7 +7752,7 @@ func (x *Milestone) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Milestone.ProtoReflect.Descriptor instead.
 func (*Milestone) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{67}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *Milestone) GetAgeMs() uint64 {
@@ -7553,7 +7816,7 @@ type LossRecord struct {
 
 func (x *LossRecord) Reset() {
 	*x = LossRecord{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[68]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7565,7 +7828,7 @@ func (x *LossRecord) String() string {
 func (*LossRecord) ProtoMessage() {}
 
 func (x *LossRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[68]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7578,7 +7841,7 @@ func (x *LossRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LossRecord.ProtoReflect.Descriptor instead.
 func (*LossRecord) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{68}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *LossRecord) GetSerial() uint64 {
@@ -7632,7 +7895,7 @@ type Losses struct {
 
 func (x *Losses) Reset() {
 	*x = Losses{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[69]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7644,7 +7907,7 @@ func (x *Losses) String() string {
 func (*Losses) ProtoMessage() {}
 
 func (x *Losses) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[69]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7657,7 +7920,7 @@ func (x *Losses) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Losses.ProtoReflect.Descriptor instead.
 func (*Losses) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{69}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *Losses) GetRecords() []*LossRecord {
@@ -7677,7 +7940,7 @@ type ClearLosses struct {
 
 func (x *ClearLosses) Reset() {
 	*x = ClearLosses{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[70]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7689,7 +7952,7 @@ func (x *ClearLosses) String() string {
 func (*ClearLosses) ProtoMessage() {}
 
 func (x *ClearLosses) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[70]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7702,7 +7965,7 @@ func (x *ClearLosses) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClearLosses.ProtoReflect.Descriptor instead.
 func (*ClearLosses) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{70}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *ClearLosses) GetIds() []string {
@@ -7730,7 +7993,7 @@ type TenantDictionary struct {
 
 func (x *TenantDictionary) Reset() {
 	*x = TenantDictionary{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[71]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7742,7 +8005,7 @@ func (x *TenantDictionary) String() string {
 func (*TenantDictionary) ProtoMessage() {}
 
 func (x *TenantDictionary) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[71]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7755,7 +8018,7 @@ func (x *TenantDictionary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TenantDictionary.ProtoReflect.Descriptor instead.
 func (*TenantDictionary) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{71}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *TenantDictionary) GetTenant() string {
@@ -7787,7 +8050,7 @@ type ClaimRule struct {
 
 func (x *ClaimRule) Reset() {
 	*x = ClaimRule{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[72]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7799,7 +8062,7 @@ func (x *ClaimRule) String() string {
 func (*ClaimRule) ProtoMessage() {}
 
 func (x *ClaimRule) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[72]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7812,7 +8075,7 @@ func (x *ClaimRule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClaimRule.ProtoReflect.Descriptor instead.
 func (*ClaimRule) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{72}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{75}
 }
 
 func (x *ClaimRule) GetMargin() uint64 {
@@ -7857,7 +8120,7 @@ type Claims struct {
 
 func (x *Claims) Reset() {
 	*x = Claims{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[73]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7869,7 +8132,7 @@ func (x *Claims) String() string {
 func (*Claims) ProtoMessage() {}
 
 func (x *Claims) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[73]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7882,7 +8145,7 @@ func (x *Claims) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Claims.ProtoReflect.Descriptor instead.
 func (*Claims) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{73}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{76}
 }
 
 func (x *Claims) GetKept() []string {
@@ -7917,7 +8180,7 @@ type Histories_QuotaNote struct {
 
 func (x *Histories_QuotaNote) Reset() {
 	*x = Histories_QuotaNote{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[74]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7929,7 +8192,7 @@ func (x *Histories_QuotaNote) String() string {
 func (*Histories_QuotaNote) ProtoMessage() {}
 
 func (x *Histories_QuotaNote) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[74]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8241,7 +8504,7 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\tLostValue\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\rR\x04size\x12\x10\n" +
-	"\x03crc\x18\x03 \x01(\aR\x03crc\"\xf6\x0f\n" +
+	"\x03crc\x18\x03 \x01(\aR\x03crc\"\xaf\x10\n" +
 	"\x05Entry\x12(\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x14.homeport.shard.KindR\x04kind\x12\x17\n" +
 	"\aunix_ms\x18\x02 \x01(\x03R\x06unixMs\x12\x16\n" +
@@ -8280,7 +8543,8 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\vbytes_added\x18\x14 \x01(\x12R\n" +
 	"bytesAdded\x12+\n" +
 	"\x05asked\x18\x15 \x01(\v2\x15.homeport.shard.AskedR\x05asked\x120\n" +
-	"\x05marks\x18\x16 \x03(\v2\x1a.homeport.shard.MarkChangeR\x05marks\x12 \n" +
+	"\x05marks\x18\x16 \x03(\v2\x1a.homeport.shard.MarkChangeR\x05marks\x127\n" +
+	"\anumbers\x18\x1b \x01(\v2\x1d.homeport.shard.NumbersChangeR\anumbers\x12 \n" +
 	"\tmax_bytes\x18P \x01(\x04H\x00R\bmaxBytes\x88\x01\x01\x12'\n" +
 	"\rwas_max_bytes\x18Q \x01(\x04H\x01R\vwasMaxBytes\x88\x01\x01\x12$\n" +
 	"\rquota_request\x18\x86\x01 \x01(\x06R\fquotaRequest\x12.\n" +
@@ -8351,10 +8615,34 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\bLogPurge\x121\n" +
 	"\athrough\x18\x01 \x01(\v2\x17.homeport.shard.LogEndsR\athrough\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\x15\n" +
-	"\x06age_ms\x18\x03 \x01(\x04R\x05ageMs\"3\n" +
+	"\x06age_ms\x18\x03 \x01(\x04R\x05ageMs\"X\n" +
 	"\x05Asked\x12\x10\n" +
 	"\x03ops\x18\x01 \x01(\fR\x03ops\x12\x18\n" +
-	"\aresults\x18\x02 \x01(\fR\aresults\"\x90\x02\n" +
+	"\aresults\x18\x02 \x01(\fR\aresults\x12#\n" +
+	"\rnumbered_from\x18\x03 \x01(\x04R\fnumberedFrom\"\xc0\x02\n" +
+	"\aNumbers\x12\x14\n" +
+	"\x05shift\x18\x01 \x01(\x04R\x05shift\x12\x14\n" +
+	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1f\n" +
+	"\vshifted_for\x18\x03 \x01(\x04R\n" +
+	"shiftedFor\x12\x1c\n" +
+	"\tsequences\x18\x04 \x01(\rR\tsequences\x12\x14\n" +
+	"\x05given\x18\x05 \x01(\x04R\x05given\x124\n" +
+	"\vlast_origin\x18\x06 \x01(\x0e2\x13.homeport.v1.RegionR\n" +
+	"lastOrigin\x12\x1f\n" +
+	"\vlast_offset\x18\a \x01(\x04R\n" +
+	"lastOffset\x12\x1c\n" +
+	"\tdelivered\x18\b \x01(\x04R\tdelivered\x12\x18\n" +
+	"\aawaited\x18\t \x01(\x04R\aawaited\x12%\n" +
+	"\x0eawaited_offset\x18\n" +
+	" \x01(\x04R\rawaitedOffset\"\x9a\x01\n" +
+	"\rNumbersChange\x12)\n" +
+	"\x03was\x18\x01 \x01(\v2\x17.homeport.shard.NumbersR\x03was\x12)\n" +
+	"\x03now\x18\x02 \x01(\v2\x17.homeport.shard.NumbersR\x03now\x123\n" +
+	"\x06counts\x18\x03 \x03(\v2\x1b.homeport.shard.CountChangeR\x06counts\"M\n" +
+	"\vCountChange\x12\x1a\n" +
+	"\bsequence\x18\x01 \x01(\tR\bsequence\x12\x10\n" +
+	"\x03was\x18\x02 \x01(\x04R\x03was\x12\x10\n" +
+	"\x03now\x18\x03 \x01(\x04R\x03now\"\x90\x02\n" +
 	"\x04Mark\x12\x16\n" +
 	"\x06client\x18\x01 \x01(\x04R\x06client\x12%\n" +
 	"\x0eclients_before\x18\b \x03(\x04R\rclientsBefore\x12%\n" +
@@ -8747,7 +9035,7 @@ func file_internal_core_shard_shardpb_shard_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_core_shard_shardpb_shard_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_core_shard_shardpb_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 75)
+var file_internal_core_shard_shardpb_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 78)
 var file_internal_core_shard_shardpb_shard_proto_goTypes = []any{
 	(Kind)(0),                          // 0: homeport.shard.Kind
 	(Purge_Stage)(0),                   // 1: homeport.shard.Purge.Stage
@@ -8789,59 +9077,62 @@ var file_internal_core_shard_shardpb_shard_proto_goTypes = []any{
 	(*PurgeStep)(nil),                  // 37: homeport.shard.PurgeStep
 	(*LogPurge)(nil),                   // 38: homeport.shard.LogPurge
 	(*Asked)(nil),                      // 39: homeport.shard.Asked
-	(*Mark)(nil),                       // 40: homeport.shard.Mark
-	(*MarkChange)(nil),                 // 41: homeport.shard.MarkChange
-	(*KeyedRequest)(nil),               // 42: homeport.shard.KeyedRequest
-	(*Setting)(nil),                    // 43: homeport.shard.Setting
-	(*Decision)(nil),                   // 44: homeport.shard.Decision
-	(*KeyList)(nil),                    // 45: homeport.shard.KeyList
-	(*FirstStranded)(nil),              // 46: homeport.shard.FirstStranded
-	(*Undo)(nil),                       // 47: homeport.shard.Undo
-	(*Handover)(nil),                   // 48: homeport.shard.Handover
-	(*Resolution)(nil),                 // 49: homeport.shard.Resolution
-	(*Beneath)(nil),                    // 50: homeport.shard.Beneath
-	(*Item)(nil),                       // 51: homeport.shard.Item
-	(*Diverged)(nil),                   // 52: homeport.shard.Diverged
-	(*ItemOutline)(nil),                // 53: homeport.shard.ItemOutline
-	(*Watch)(nil),                      // 54: homeport.shard.Watch
-	(*WatchPeriod)(nil),                // 55: homeport.shard.WatchPeriod
-	(*Fork)(nil),                       // 56: homeport.shard.Fork
-	(*SameKeyItems)(nil),               // 57: homeport.shard.SameKeyItems
-	(*State)(nil),                      // 58: homeport.shard.State
-	(*Leftover)(nil),                   // 59: homeport.shard.Leftover
-	(*Replay)(nil),                     // 60: homeport.shard.Replay
-	(*LogEnds)(nil),                    // 61: homeport.shard.LogEnds
-	(*KeyAges)(nil),                    // 62: homeport.shard.KeyAges
-	(*KeyDoubts)(nil),                  // 63: homeport.shard.KeyDoubts
-	(*KeyBracket)(nil),                 // 64: homeport.shard.KeyBracket
-	(*GenerationEnd)(nil),              // 65: homeport.shard.GenerationEnd
-	(*HeldGenerations)(nil),            // 66: homeport.shard.HeldGenerations
-	(*TakeoverRecord)(nil),             // 67: homeport.shard.TakeoverRecord
-	(*OrderRecord)(nil),                // 68: homeport.shard.OrderRecord
-	(*Milestone)(nil),                  // 69: homeport.shard.Milestone
-	(*LossRecord)(nil),                 // 70: homeport.shard.LossRecord
-	(*Losses)(nil),                     // 71: homeport.shard.Losses
-	(*ClearLosses)(nil),                // 72: homeport.shard.ClearLosses
-	(*TenantDictionary)(nil),           // 73: homeport.shard.TenantDictionary
-	(*ClaimRule)(nil),                  // 74: homeport.shard.ClaimRule
-	(*Claims)(nil),                     // 75: homeport.shard.Claims
-	(*Histories_QuotaNote)(nil),        // 76: homeport.shard.Histories.QuotaNote
-	(*homeportv1.CommitRequest)(nil),   // 77: homeport.v1.CommitRequest
-	(*homeportv1.DeletionStep)(nil),    // 78: homeport.v1.DeletionStep
-	(*homeportv1.TenantScope)(nil),     // 79: homeport.v1.TenantScope
-	(homeportv1.Region)(0),             // 80: homeport.v1.Region
-	(*homeportv1.SetQuotaRequest)(nil), // 81: homeport.v1.SetQuotaRequest
-	(*homeportv1.ResolveRequest)(nil),  // 82: homeport.v1.ResolveRequest
-	(*homeportv1.ReplayStep)(nil),      // 83: homeport.v1.ReplayStep
-	(*ownership.ShardState)(nil),       // 84: homeport.ownership.ShardState
-	(*homeportv1.Tenant)(nil),          // 85: homeport.v1.Tenant
-	(*homeportv1.Op)(nil),              // 86: homeport.v1.Op
-	(*homeportv1.LossWindow)(nil),      // 87: homeport.v1.LossWindow
-	(homeportv1.StrandedState)(0),      // 88: homeport.v1.StrandedState
-	(*homeportv1.Loss)(nil),            // 89: homeport.v1.Loss
+	(*Numbers)(nil),                    // 40: homeport.shard.Numbers
+	(*NumbersChange)(nil),              // 41: homeport.shard.NumbersChange
+	(*CountChange)(nil),                // 42: homeport.shard.CountChange
+	(*Mark)(nil),                       // 43: homeport.shard.Mark
+	(*MarkChange)(nil),                 // 44: homeport.shard.MarkChange
+	(*KeyedRequest)(nil),               // 45: homeport.shard.KeyedRequest
+	(*Setting)(nil),                    // 46: homeport.shard.Setting
+	(*Decision)(nil),                   // 47: homeport.shard.Decision
+	(*KeyList)(nil),                    // 48: homeport.shard.KeyList
+	(*FirstStranded)(nil),              // 49: homeport.shard.FirstStranded
+	(*Undo)(nil),                       // 50: homeport.shard.Undo
+	(*Handover)(nil),                   // 51: homeport.shard.Handover
+	(*Resolution)(nil),                 // 52: homeport.shard.Resolution
+	(*Beneath)(nil),                    // 53: homeport.shard.Beneath
+	(*Item)(nil),                       // 54: homeport.shard.Item
+	(*Diverged)(nil),                   // 55: homeport.shard.Diverged
+	(*ItemOutline)(nil),                // 56: homeport.shard.ItemOutline
+	(*Watch)(nil),                      // 57: homeport.shard.Watch
+	(*WatchPeriod)(nil),                // 58: homeport.shard.WatchPeriod
+	(*Fork)(nil),                       // 59: homeport.shard.Fork
+	(*SameKeyItems)(nil),               // 60: homeport.shard.SameKeyItems
+	(*State)(nil),                      // 61: homeport.shard.State
+	(*Leftover)(nil),                   // 62: homeport.shard.Leftover
+	(*Replay)(nil),                     // 63: homeport.shard.Replay
+	(*LogEnds)(nil),                    // 64: homeport.shard.LogEnds
+	(*KeyAges)(nil),                    // 65: homeport.shard.KeyAges
+	(*KeyDoubts)(nil),                  // 66: homeport.shard.KeyDoubts
+	(*KeyBracket)(nil),                 // 67: homeport.shard.KeyBracket
+	(*GenerationEnd)(nil),              // 68: homeport.shard.GenerationEnd
+	(*HeldGenerations)(nil),            // 69: homeport.shard.HeldGenerations
+	(*TakeoverRecord)(nil),             // 70: homeport.shard.TakeoverRecord
+	(*OrderRecord)(nil),                // 71: homeport.shard.OrderRecord
+	(*Milestone)(nil),                  // 72: homeport.shard.Milestone
+	(*LossRecord)(nil),                 // 73: homeport.shard.LossRecord
+	(*Losses)(nil),                     // 74: homeport.shard.Losses
+	(*ClearLosses)(nil),                // 75: homeport.shard.ClearLosses
+	(*TenantDictionary)(nil),           // 76: homeport.shard.TenantDictionary
+	(*ClaimRule)(nil),                  // 77: homeport.shard.ClaimRule
+	(*Claims)(nil),                     // 78: homeport.shard.Claims
+	(*Histories_QuotaNote)(nil),        // 79: homeport.shard.Histories.QuotaNote
+	(*homeportv1.CommitRequest)(nil),   // 80: homeport.v1.CommitRequest
+	(*homeportv1.DeletionStep)(nil),    // 81: homeport.v1.DeletionStep
+	(*homeportv1.TenantScope)(nil),     // 82: homeport.v1.TenantScope
+	(homeportv1.Region)(0),             // 83: homeport.v1.Region
+	(*homeportv1.SetQuotaRequest)(nil), // 84: homeport.v1.SetQuotaRequest
+	(*homeportv1.ResolveRequest)(nil),  // 85: homeport.v1.ResolveRequest
+	(*homeportv1.ReplayStep)(nil),      // 86: homeport.v1.ReplayStep
+	(*ownership.ShardState)(nil),       // 87: homeport.ownership.ShardState
+	(*homeportv1.Tenant)(nil),          // 88: homeport.v1.Tenant
+	(*homeportv1.Op)(nil),              // 89: homeport.v1.Op
+	(*homeportv1.LossWindow)(nil),      // 90: homeport.v1.LossWindow
+	(homeportv1.StrandedState)(0),      // 91: homeport.v1.StrandedState
+	(*homeportv1.Loss)(nil),            // 92: homeport.v1.Loss
 }
 var file_internal_core_shard_shardpb_shard_proto_depIdxs = []int32{
-	77,  // 0: homeport.shard.Command.commit:type_name -> homeport.v1.CommitRequest
+	80,  // 0: homeport.shard.Command.commit:type_name -> homeport.v1.CommitRequest
 	11,  // 1: homeport.shard.Command.batch:type_name -> homeport.shard.Batch
 	6,   // 2: homeport.shard.Command.create:type_name -> homeport.shard.Create
 	8,   // 3: homeport.shard.Command.move:type_name -> homeport.shard.Move
@@ -8854,13 +9145,13 @@ var file_internal_core_shard_shardpb_shard_proto_depIdxs = []int32{
 	24,  // 10: homeport.shard.Command.salvage:type_name -> homeport.shard.Salvage
 	27,  // 11: homeport.shard.Command.seed:type_name -> homeport.shard.Seed
 	10,  // 12: homeport.shard.Command.replay_clean:type_name -> homeport.shard.ReplayClean
-	73,  // 13: homeport.shard.Command.tenant_dictionary:type_name -> homeport.shard.TenantDictionary
-	71,  // 14: homeport.shard.Command.losses:type_name -> homeport.shard.Losses
-	72,  // 15: homeport.shard.Command.clear_losses:type_name -> homeport.shard.ClearLosses
+	76,  // 13: homeport.shard.Command.tenant_dictionary:type_name -> homeport.shard.TenantDictionary
+	74,  // 14: homeport.shard.Command.losses:type_name -> homeport.shard.Losses
+	75,  // 15: homeport.shard.Command.clear_losses:type_name -> homeport.shard.ClearLosses
 	7,   // 16: homeport.shard.Command.set_quota:type_name -> homeport.shard.SetQuota
 	23,  // 17: homeport.shard.Command.match_step:type_name -> homeport.shard.Step
 	23,  // 18: homeport.shard.Command.empty_step:type_name -> homeport.shard.Step
-	78,  // 19: homeport.shard.Command.condemn:type_name -> homeport.v1.DeletionStep
+	81,  // 19: homeport.shard.Command.condemn:type_name -> homeport.v1.DeletionStep
 	37,  // 20: homeport.shard.Command.purge_step:type_name -> homeport.shard.PurgeStep
 	26,  // 21: homeport.shard.Command.rescue:type_name -> homeport.shard.Rescue
 	23,  // 22: homeport.shard.Command.preserve_log:type_name -> homeport.shard.Step
@@ -8873,136 +9164,141 @@ var file_internal_core_shard_shardpb_shard_proto_depIdxs = []int32{
 	20,  // 29: homeport.shard.Command.keep_fork:type_name -> homeport.shard.KeepFork
 	23,  // 30: homeport.shard.Command.handover_step:type_name -> homeport.shard.Step
 	19,  // 31: homeport.shard.Command.extend_histories:type_name -> homeport.shard.Histories
-	73,  // 32: homeport.shard.Command.offered:type_name -> homeport.shard.TenantDictionary
+	76,  // 32: homeport.shard.Command.offered:type_name -> homeport.shard.TenantDictionary
 	5,   // 33: homeport.shard.Command.delivery:type_name -> homeport.shard.Delivery
 	4,   // 34: homeport.shard.Command.lost:type_name -> homeport.shard.LostRecord
-	79,  // 35: homeport.shard.Command.scope:type_name -> homeport.v1.TenantScope
-	79,  // 36: homeport.shard.Command.proposed_for:type_name -> homeport.v1.TenantScope
+	82,  // 35: homeport.shard.Command.scope:type_name -> homeport.v1.TenantScope
+	82,  // 36: homeport.shard.Command.proposed_for:type_name -> homeport.v1.TenantScope
 	3,   // 37: homeport.shard.Command.time_passed:type_name -> homeport.shard.TimePassed
-	80,  // 38: homeport.shard.Create.home:type_name -> homeport.v1.Region
-	81,  // 39: homeport.shard.SetQuota.request:type_name -> homeport.v1.SetQuotaRequest
-	80,  // 40: homeport.shard.Move.to:type_name -> homeport.v1.Region
-	82,  // 41: homeport.shard.Resolve.request:type_name -> homeport.v1.ResolveRequest
-	83,  // 42: homeport.shard.ReplayClean.step:type_name -> homeport.v1.ReplayStep
-	80,  // 43: homeport.shard.Batch.origin:type_name -> homeport.v1.Region
+	83,  // 38: homeport.shard.Create.home:type_name -> homeport.v1.Region
+	84,  // 39: homeport.shard.SetQuota.request:type_name -> homeport.v1.SetQuotaRequest
+	83,  // 40: homeport.shard.Move.to:type_name -> homeport.v1.Region
+	85,  // 41: homeport.shard.Resolve.request:type_name -> homeport.v1.ResolveRequest
+	86,  // 42: homeport.shard.ReplayClean.step:type_name -> homeport.v1.ReplayStep
+	83,  // 43: homeport.shard.Batch.origin:type_name -> homeport.v1.Region
 	14,  // 44: homeport.shard.Tick.backlog:type_name -> homeport.shard.Backlog
 	15,  // 45: homeport.shard.Backlog.parts:type_name -> homeport.shard.BacklogPart
-	84,  // 46: homeport.shard.Reconcile.peer_shard:type_name -> homeport.ownership.ShardState
+	87,  // 46: homeport.shard.Reconcile.peer_shard:type_name -> homeport.ownership.ShardState
 	17,  // 47: homeport.shard.Reconcile.peer_standing:type_name -> homeport.shard.PeerStanding
 	18,  // 48: homeport.shard.Reconcile.word:type_name -> homeport.shard.Word
-	85,  // 49: homeport.shard.Histories.tenants:type_name -> homeport.v1.Tenant
-	76,  // 50: homeport.shard.Histories.quota_notes:type_name -> homeport.shard.Histories.QuotaNote
+	88,  // 49: homeport.shard.Histories.tenants:type_name -> homeport.v1.Tenant
+	79,  // 50: homeport.shard.Histories.quota_notes:type_name -> homeport.shard.Histories.QuotaNote
 	18,  // 51: homeport.shard.KeepFork.word:type_name -> homeport.shard.Word
 	18,  // 52: homeport.shard.Vouch.word:type_name -> homeport.shard.Word
 	18,  // 53: homeport.shard.Takeover.word:type_name -> homeport.shard.Word
 	32,  // 54: homeport.shard.Salvage.entries:type_name -> homeport.shard.Entry
-	80,  // 55: homeport.shard.Salvage.origin:type_name -> homeport.v1.Region
-	61,  // 56: homeport.shard.Salvage.parted_at:type_name -> homeport.shard.LogEnds
-	51,  // 57: homeport.shard.Rescue.items:type_name -> homeport.shard.Item
-	51,  // 58: homeport.shard.Rescue.decisions:type_name -> homeport.shard.Item
-	51,  // 59: homeport.shard.Rescue.deferred:type_name -> homeport.shard.Item
-	58,  // 60: homeport.shard.Seed.state:type_name -> homeport.shard.State
+	83,  // 55: homeport.shard.Salvage.origin:type_name -> homeport.v1.Region
+	64,  // 56: homeport.shard.Salvage.parted_at:type_name -> homeport.shard.LogEnds
+	54,  // 57: homeport.shard.Rescue.items:type_name -> homeport.shard.Item
+	54,  // 58: homeport.shard.Rescue.decisions:type_name -> homeport.shard.Item
+	54,  // 59: homeport.shard.Rescue.deferred:type_name -> homeport.shard.Item
+	61,  // 60: homeport.shard.Seed.state:type_name -> homeport.shard.State
 	31,  // 61: homeport.shard.Seed.lost:type_name -> homeport.shard.LostValue
 	31,  // 62: homeport.shard.SetAside.items:type_name -> homeport.shard.LostValue
-	49,  // 63: homeport.shard.Lacking.decided:type_name -> homeport.shard.Resolution
+	52,  // 63: homeport.shard.Lacking.decided:type_name -> homeport.shard.Resolution
 	0,   // 64: homeport.shard.Entry.kind:type_name -> homeport.shard.Kind
-	86,  // 65: homeport.shard.Entry.ops:type_name -> homeport.v1.Op
-	47,  // 66: homeport.shard.Entry.undo:type_name -> homeport.shard.Undo
-	80,  // 67: homeport.shard.Entry.first_home:type_name -> homeport.v1.Region
-	48,  // 68: homeport.shard.Entry.handovers:type_name -> homeport.shard.Handover
-	49,  // 69: homeport.shard.Entry.resolutions:type_name -> homeport.shard.Resolution
-	87,  // 70: homeport.shard.Entry.loss:type_name -> homeport.v1.LossWindow
+	89,  // 65: homeport.shard.Entry.ops:type_name -> homeport.v1.Op
+	50,  // 66: homeport.shard.Entry.undo:type_name -> homeport.shard.Undo
+	83,  // 67: homeport.shard.Entry.first_home:type_name -> homeport.v1.Region
+	51,  // 68: homeport.shard.Entry.handovers:type_name -> homeport.shard.Handover
+	52,  // 69: homeport.shard.Entry.resolutions:type_name -> homeport.shard.Resolution
+	90,  // 70: homeport.shard.Entry.loss:type_name -> homeport.v1.LossWindow
 	39,  // 71: homeport.shard.Entry.asked:type_name -> homeport.shard.Asked
-	41,  // 72: homeport.shard.Entry.marks:type_name -> homeport.shard.MarkChange
-	51,  // 73: homeport.shard.Entry.rescued:type_name -> homeport.shard.Item
-	42,  // 74: homeport.shard.Entry.piece_of:type_name -> homeport.shard.KeyedRequest
-	61,  // 75: homeport.shard.Entry.keys_through:type_name -> homeport.shard.LogEnds
-	61,  // 76: homeport.shard.Entry.keys_unguarded:type_name -> homeport.shard.LogEnds
-	34,  // 77: homeport.shard.Entry.removal:type_name -> homeport.shard.Removal
-	43,  // 78: homeport.shard.Entry.settings:type_name -> homeport.shard.Setting
-	51,  // 79: homeport.shard.Entry.decisions:type_name -> homeport.shard.Item
-	68,  // 80: homeport.shard.Entry.order:type_name -> homeport.shard.OrderRecord
-	51,  // 81: homeport.shard.Entry.deferred:type_name -> homeport.shard.Item
-	74,  // 82: homeport.shard.Entry.claim_rule:type_name -> homeport.shard.ClaimRule
-	75,  // 83: homeport.shard.Entry.claims:type_name -> homeport.shard.Claims
-	80,  // 84: homeport.shard.Identity.first_home:type_name -> homeport.v1.Region
-	33,  // 85: homeport.shard.Removal.condemned:type_name -> homeport.shard.Identity
-	35,  // 86: homeport.shard.Removal.was:type_name -> homeport.shard.Deletion
-	35,  // 87: homeport.shard.Removal.now:type_name -> homeport.shard.Deletion
-	80,  // 88: homeport.shard.Deletion.origin:type_name -> homeport.v1.Region
-	61,  // 89: homeport.shard.Deletion.through:type_name -> homeport.shard.LogEnds
-	1,   // 90: homeport.shard.Purge.stage:type_name -> homeport.shard.Purge.Stage
-	33,  // 91: homeport.shard.Purge.only:type_name -> homeport.shard.Identity
-	23,  // 92: homeport.shard.PurgeStep.step:type_name -> homeport.shard.Step
-	61,  // 93: homeport.shard.LogPurge.through:type_name -> homeport.shard.LogEnds
-	40,  // 94: homeport.shard.MarkChange.was:type_name -> homeport.shard.Mark
-	40,  // 95: homeport.shard.MarkChange.now:type_name -> homeport.shard.Mark
-	0,   // 96: homeport.shard.Setting.kind:type_name -> homeport.shard.Kind
-	44,  // 97: homeport.shard.Setting.decision:type_name -> homeport.shard.Decision
-	44,  // 98: homeport.shard.Setting.was:type_name -> homeport.shard.Decision
-	80,  // 99: homeport.shard.Decision.origin:type_name -> homeport.v1.Region
-	44,  // 100: homeport.shard.Decision.again:type_name -> homeport.shard.Decision
-	80,  // 101: homeport.shard.Decision.first_home:type_name -> homeport.v1.Region
-	80,  // 102: homeport.shard.Decision.home:type_name -> homeport.v1.Region
-	44,  // 103: homeport.shard.Decision.earlier:type_name -> homeport.shard.Decision
-	46,  // 104: homeport.shard.KeyList.stranded:type_name -> homeport.shard.FirstStranded
-	61,  // 105: homeport.shard.KeyList.through:type_name -> homeport.shard.LogEnds
-	61,  // 106: homeport.shard.KeyList.shared:type_name -> homeport.shard.LogEnds
-	80,  // 107: homeport.shard.Undo.last_origin:type_name -> homeport.v1.Region
-	80,  // 108: homeport.shard.Handover.home:type_name -> homeport.v1.Region
-	80,  // 109: homeport.shard.Handover.owner:type_name -> homeport.v1.Region
-	80,  // 110: homeport.shard.Handover.was_home:type_name -> homeport.v1.Region
-	80,  // 111: homeport.shard.Handover.was_owner:type_name -> homeport.v1.Region
-	88,  // 112: homeport.shard.Resolution.state:type_name -> homeport.v1.StrandedState
-	50,  // 113: homeport.shard.Resolution.beneath:type_name -> homeport.shard.Beneath
-	32,  // 114: homeport.shard.Item.write:type_name -> homeport.shard.Entry
-	80,  // 115: homeport.shard.Item.origin:type_name -> homeport.v1.Region
-	88,  // 116: homeport.shard.Item.state:type_name -> homeport.v1.StrandedState
-	50,  // 117: homeport.shard.Item.beneath:type_name -> homeport.shard.Beneath
-	84,  // 118: homeport.shard.Item.known:type_name -> homeport.ownership.ShardState
-	45,  // 119: homeport.shard.Item.keys:type_name -> homeport.shard.KeyList
-	80,  // 120: homeport.shard.Item.first_home:type_name -> homeport.v1.Region
-	52,  // 121: homeport.shard.Item.diverged:type_name -> homeport.shard.Diverged
-	88,  // 122: homeport.shard.ItemOutline.state:type_name -> homeport.v1.StrandedState
-	55,  // 123: homeport.shard.Watch.periods:type_name -> homeport.shard.WatchPeriod
-	56,  // 124: homeport.shard.Watch.forks:type_name -> homeport.shard.Fork
-	61,  // 125: homeport.shard.Fork.parted_at:type_name -> homeport.shard.LogEnds
-	84,  // 126: homeport.shard.State.shard_state:type_name -> homeport.ownership.ShardState
-	67,  // 127: homeport.shard.State.takeovers:type_name -> homeport.shard.TakeoverRecord
-	68,  // 128: homeport.shard.State.orders:type_name -> homeport.shard.OrderRecord
-	68,  // 129: homeport.shard.State.peer_orders:type_name -> homeport.shard.OrderRecord
-	70,  // 130: homeport.shard.State.losses:type_name -> homeport.shard.LossRecord
-	69,  // 131: homeport.shard.State.milestones:type_name -> homeport.shard.Milestone
-	66,  // 132: homeport.shard.State.held_generations:type_name -> homeport.shard.HeldGenerations
-	65,  // 133: homeport.shard.State.generation_ends:type_name -> homeport.shard.GenerationEnd
-	61,  // 134: homeport.shard.State.keys_due:type_name -> homeport.shard.LogEnds
-	61,  // 135: homeport.shard.State.keys_expiring:type_name -> homeport.shard.LogEnds
-	61,  // 136: homeport.shard.State.keys_expired:type_name -> homeport.shard.LogEnds
-	62,  // 137: homeport.shard.State.outbox_keys:type_name -> homeport.shard.KeyAges
-	62,  // 138: homeport.shard.State.inbox_keys:type_name -> homeport.shard.KeyAges
-	61,  // 139: homeport.shard.State.keys_unguarded:type_name -> homeport.shard.LogEnds
-	63,  // 140: homeport.shard.State.key_doubts:type_name -> homeport.shard.KeyDoubts
-	36,  // 141: homeport.shard.State.purges:type_name -> homeport.shard.Purge
-	38,  // 142: homeport.shard.State.log_purges:type_name -> homeport.shard.LogPurge
-	38,  // 143: homeport.shard.State.logs_purged:type_name -> homeport.shard.LogPurge
-	87,  // 144: homeport.shard.State.loss:type_name -> homeport.v1.LossWindow
-	14,  // 145: homeport.shard.State.backlog:type_name -> homeport.shard.Backlog
-	60,  // 146: homeport.shard.State.replay:type_name -> homeport.shard.Replay
-	25,  // 147: homeport.shard.State.lost_entries:type_name -> homeport.shard.LostEntries
-	59,  // 148: homeport.shard.State.leftovers:type_name -> homeport.shard.Leftover
-	61,  // 149: homeport.shard.Leftover.dropped:type_name -> homeport.shard.LogEnds
-	64,  // 150: homeport.shard.KeyAges.brackets:type_name -> homeport.shard.KeyBracket
-	61,  // 151: homeport.shard.KeyDoubts.through:type_name -> homeport.shard.LogEnds
-	61,  // 152: homeport.shard.GenerationEnd.logs:type_name -> homeport.shard.LogEnds
-	87,  // 153: homeport.shard.TakeoverRecord.loss:type_name -> homeport.v1.LossWindow
-	74,  // 154: homeport.shard.TakeoverRecord.claim_rule:type_name -> homeport.shard.ClaimRule
-	89,  // 155: homeport.shard.LossRecord.loss:type_name -> homeport.v1.Loss
-	70,  // 156: homeport.shard.Losses.records:type_name -> homeport.shard.LossRecord
-	157, // [157:157] is the sub-list for method output_type
-	157, // [157:157] is the sub-list for method input_type
-	157, // [157:157] is the sub-list for extension type_name
-	157, // [157:157] is the sub-list for extension extendee
-	0,   // [0:157] is the sub-list for field type_name
+	44,  // 72: homeport.shard.Entry.marks:type_name -> homeport.shard.MarkChange
+	41,  // 73: homeport.shard.Entry.numbers:type_name -> homeport.shard.NumbersChange
+	54,  // 74: homeport.shard.Entry.rescued:type_name -> homeport.shard.Item
+	45,  // 75: homeport.shard.Entry.piece_of:type_name -> homeport.shard.KeyedRequest
+	64,  // 76: homeport.shard.Entry.keys_through:type_name -> homeport.shard.LogEnds
+	64,  // 77: homeport.shard.Entry.keys_unguarded:type_name -> homeport.shard.LogEnds
+	34,  // 78: homeport.shard.Entry.removal:type_name -> homeport.shard.Removal
+	46,  // 79: homeport.shard.Entry.settings:type_name -> homeport.shard.Setting
+	54,  // 80: homeport.shard.Entry.decisions:type_name -> homeport.shard.Item
+	71,  // 81: homeport.shard.Entry.order:type_name -> homeport.shard.OrderRecord
+	54,  // 82: homeport.shard.Entry.deferred:type_name -> homeport.shard.Item
+	77,  // 83: homeport.shard.Entry.claim_rule:type_name -> homeport.shard.ClaimRule
+	78,  // 84: homeport.shard.Entry.claims:type_name -> homeport.shard.Claims
+	83,  // 85: homeport.shard.Identity.first_home:type_name -> homeport.v1.Region
+	33,  // 86: homeport.shard.Removal.condemned:type_name -> homeport.shard.Identity
+	35,  // 87: homeport.shard.Removal.was:type_name -> homeport.shard.Deletion
+	35,  // 88: homeport.shard.Removal.now:type_name -> homeport.shard.Deletion
+	83,  // 89: homeport.shard.Deletion.origin:type_name -> homeport.v1.Region
+	64,  // 90: homeport.shard.Deletion.through:type_name -> homeport.shard.LogEnds
+	1,   // 91: homeport.shard.Purge.stage:type_name -> homeport.shard.Purge.Stage
+	33,  // 92: homeport.shard.Purge.only:type_name -> homeport.shard.Identity
+	23,  // 93: homeport.shard.PurgeStep.step:type_name -> homeport.shard.Step
+	64,  // 94: homeport.shard.LogPurge.through:type_name -> homeport.shard.LogEnds
+	83,  // 95: homeport.shard.Numbers.last_origin:type_name -> homeport.v1.Region
+	40,  // 96: homeport.shard.NumbersChange.was:type_name -> homeport.shard.Numbers
+	40,  // 97: homeport.shard.NumbersChange.now:type_name -> homeport.shard.Numbers
+	42,  // 98: homeport.shard.NumbersChange.counts:type_name -> homeport.shard.CountChange
+	43,  // 99: homeport.shard.MarkChange.was:type_name -> homeport.shard.Mark
+	43,  // 100: homeport.shard.MarkChange.now:type_name -> homeport.shard.Mark
+	0,   // 101: homeport.shard.Setting.kind:type_name -> homeport.shard.Kind
+	47,  // 102: homeport.shard.Setting.decision:type_name -> homeport.shard.Decision
+	47,  // 103: homeport.shard.Setting.was:type_name -> homeport.shard.Decision
+	83,  // 104: homeport.shard.Decision.origin:type_name -> homeport.v1.Region
+	47,  // 105: homeport.shard.Decision.again:type_name -> homeport.shard.Decision
+	83,  // 106: homeport.shard.Decision.first_home:type_name -> homeport.v1.Region
+	83,  // 107: homeport.shard.Decision.home:type_name -> homeport.v1.Region
+	47,  // 108: homeport.shard.Decision.earlier:type_name -> homeport.shard.Decision
+	49,  // 109: homeport.shard.KeyList.stranded:type_name -> homeport.shard.FirstStranded
+	64,  // 110: homeport.shard.KeyList.through:type_name -> homeport.shard.LogEnds
+	64,  // 111: homeport.shard.KeyList.shared:type_name -> homeport.shard.LogEnds
+	83,  // 112: homeport.shard.Undo.last_origin:type_name -> homeport.v1.Region
+	83,  // 113: homeport.shard.Handover.home:type_name -> homeport.v1.Region
+	83,  // 114: homeport.shard.Handover.owner:type_name -> homeport.v1.Region
+	83,  // 115: homeport.shard.Handover.was_home:type_name -> homeport.v1.Region
+	83,  // 116: homeport.shard.Handover.was_owner:type_name -> homeport.v1.Region
+	91,  // 117: homeport.shard.Resolution.state:type_name -> homeport.v1.StrandedState
+	53,  // 118: homeport.shard.Resolution.beneath:type_name -> homeport.shard.Beneath
+	32,  // 119: homeport.shard.Item.write:type_name -> homeport.shard.Entry
+	83,  // 120: homeport.shard.Item.origin:type_name -> homeport.v1.Region
+	91,  // 121: homeport.shard.Item.state:type_name -> homeport.v1.StrandedState
+	53,  // 122: homeport.shard.Item.beneath:type_name -> homeport.shard.Beneath
+	87,  // 123: homeport.shard.Item.known:type_name -> homeport.ownership.ShardState
+	48,  // 124: homeport.shard.Item.keys:type_name -> homeport.shard.KeyList
+	83,  // 125: homeport.shard.Item.first_home:type_name -> homeport.v1.Region
+	55,  // 126: homeport.shard.Item.diverged:type_name -> homeport.shard.Diverged
+	91,  // 127: homeport.shard.ItemOutline.state:type_name -> homeport.v1.StrandedState
+	58,  // 128: homeport.shard.Watch.periods:type_name -> homeport.shard.WatchPeriod
+	59,  // 129: homeport.shard.Watch.forks:type_name -> homeport.shard.Fork
+	64,  // 130: homeport.shard.Fork.parted_at:type_name -> homeport.shard.LogEnds
+	87,  // 131: homeport.shard.State.shard_state:type_name -> homeport.ownership.ShardState
+	70,  // 132: homeport.shard.State.takeovers:type_name -> homeport.shard.TakeoverRecord
+	71,  // 133: homeport.shard.State.orders:type_name -> homeport.shard.OrderRecord
+	71,  // 134: homeport.shard.State.peer_orders:type_name -> homeport.shard.OrderRecord
+	73,  // 135: homeport.shard.State.losses:type_name -> homeport.shard.LossRecord
+	72,  // 136: homeport.shard.State.milestones:type_name -> homeport.shard.Milestone
+	69,  // 137: homeport.shard.State.held_generations:type_name -> homeport.shard.HeldGenerations
+	68,  // 138: homeport.shard.State.generation_ends:type_name -> homeport.shard.GenerationEnd
+	64,  // 139: homeport.shard.State.keys_due:type_name -> homeport.shard.LogEnds
+	64,  // 140: homeport.shard.State.keys_expiring:type_name -> homeport.shard.LogEnds
+	64,  // 141: homeport.shard.State.keys_expired:type_name -> homeport.shard.LogEnds
+	65,  // 142: homeport.shard.State.outbox_keys:type_name -> homeport.shard.KeyAges
+	65,  // 143: homeport.shard.State.inbox_keys:type_name -> homeport.shard.KeyAges
+	64,  // 144: homeport.shard.State.keys_unguarded:type_name -> homeport.shard.LogEnds
+	66,  // 145: homeport.shard.State.key_doubts:type_name -> homeport.shard.KeyDoubts
+	36,  // 146: homeport.shard.State.purges:type_name -> homeport.shard.Purge
+	38,  // 147: homeport.shard.State.log_purges:type_name -> homeport.shard.LogPurge
+	38,  // 148: homeport.shard.State.logs_purged:type_name -> homeport.shard.LogPurge
+	90,  // 149: homeport.shard.State.loss:type_name -> homeport.v1.LossWindow
+	14,  // 150: homeport.shard.State.backlog:type_name -> homeport.shard.Backlog
+	63,  // 151: homeport.shard.State.replay:type_name -> homeport.shard.Replay
+	25,  // 152: homeport.shard.State.lost_entries:type_name -> homeport.shard.LostEntries
+	62,  // 153: homeport.shard.State.leftovers:type_name -> homeport.shard.Leftover
+	64,  // 154: homeport.shard.Leftover.dropped:type_name -> homeport.shard.LogEnds
+	67,  // 155: homeport.shard.KeyAges.brackets:type_name -> homeport.shard.KeyBracket
+	64,  // 156: homeport.shard.KeyDoubts.through:type_name -> homeport.shard.LogEnds
+	64,  // 157: homeport.shard.GenerationEnd.logs:type_name -> homeport.shard.LogEnds
+	90,  // 158: homeport.shard.TakeoverRecord.loss:type_name -> homeport.v1.LossWindow
+	77,  // 159: homeport.shard.TakeoverRecord.claim_rule:type_name -> homeport.shard.ClaimRule
+	92,  // 160: homeport.shard.LossRecord.loss:type_name -> homeport.v1.Loss
+	73,  // 161: homeport.shard.Losses.records:type_name -> homeport.shard.LossRecord
+	162, // [162:162] is the sub-list for method output_type
+	162, // [162:162] is the sub-list for method input_type
+	162, // [162:162] is the sub-list for extension type_name
+	162, // [162:162] is the sub-list for extension extendee
+	0,   // [0:162] is the sub-list for field type_name
 }
 
 func init() { file_internal_core_shard_shardpb_shard_proto_init() }
@@ -9053,20 +9349,20 @@ func file_internal_core_shard_shardpb_shard_proto_init() {
 	file_internal_core_shard_shardpb_shard_proto_msgTypes[26].OneofWrappers = []any{}
 	file_internal_core_shard_shardpb_shard_proto_msgTypes[28].OneofWrappers = []any{}
 	file_internal_core_shard_shardpb_shard_proto_msgTypes[30].OneofWrappers = []any{}
-	file_internal_core_shard_shardpb_shard_proto_msgTypes[42].OneofWrappers = []any{}
-	file_internal_core_shard_shardpb_shard_proto_msgTypes[43].OneofWrappers = []any{}
-	file_internal_core_shard_shardpb_shard_proto_msgTypes[49].OneofWrappers = []any{}
-	file_internal_core_shard_shardpb_shard_proto_msgTypes[56].OneofWrappers = []any{}
-	file_internal_core_shard_shardpb_shard_proto_msgTypes[65].OneofWrappers = []any{}
-	file_internal_core_shard_shardpb_shard_proto_msgTypes[66].OneofWrappers = []any{}
-	file_internal_core_shard_shardpb_shard_proto_msgTypes[73].OneofWrappers = []any{}
+	file_internal_core_shard_shardpb_shard_proto_msgTypes[45].OneofWrappers = []any{}
+	file_internal_core_shard_shardpb_shard_proto_msgTypes[46].OneofWrappers = []any{}
+	file_internal_core_shard_shardpb_shard_proto_msgTypes[52].OneofWrappers = []any{}
+	file_internal_core_shard_shardpb_shard_proto_msgTypes[59].OneofWrappers = []any{}
+	file_internal_core_shard_shardpb_shard_proto_msgTypes[68].OneofWrappers = []any{}
+	file_internal_core_shard_shardpb_shard_proto_msgTypes[69].OneofWrappers = []any{}
+	file_internal_core_shard_shardpb_shard_proto_msgTypes[76].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_core_shard_shardpb_shard_proto_rawDesc), len(file_internal_core_shard_shardpb_shard_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   75,
+			NumMessages:   78,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,6 +1,7 @@
 package rest
 
 import (
+	"cmp"
 	"encoding/json"
 	"maps"
 	"slices"
@@ -20,13 +21,15 @@ func (o *ops) decode(decoder *json.Decoder) (err error) {
 	return err
 }
 
-// op is one operation of a commit. It names its key under its verb.
+// op is one operation of a commit. It names its key under its verb, but a next names its sequence there.
 type op struct {
 	Put    *keyText `json:"put,omitempty"`
 	Delete *keyText `json:"delete,omitempty"`
 	Add    *keyText `json:"add,omitempty"`
 	Merge  *keyText `json:"merge,omitempty"`
 	Check  *keyText `json:"check,omitempty"`
+	Next   *keyText `json:"next,omitempty"`
+	Into   *keyText `json:"into,omitempty"`
 
 	Value json.RawMessage `json:"value,omitempty"`
 	Path  *string         `json:"path,omitempty"`
@@ -76,6 +79,12 @@ func (op) TransformSchema(_ huma.Registry, s *huma.Schema) *huma.Schema {
 		Type: "string", Pattern: pointerPattern, MaxLength: new(limits.PathBytes),
 		Description: "A JSON Pointer (RFC 6901) to an integer.",
 	}
+	member := &huma.Schema{
+		Type: "string", Pattern: pointerPattern, MinLength: new(1), MaxLength: new(limits.PathBytes),
+		Description: "A JSON Pointer (RFC 6901) to the member that is set to the number.",
+	}
+	number := integer("Only in the ledger: the number that the write was given, which its replay keeps.")
+	number.ReadOnly = true
 	return &huma.Schema{OneOf: []*huma.Schema{
 		form("PutOp", members{"put": keySchema("order-1"), "value": documentSchema()}, nil),
 		form("DeleteOp", members{"delete": keySchema("cart-1")}, nil),
@@ -84,6 +93,12 @@ func (op) TransformSchema(_ huma.Registry, s *huma.Schema) *huma.Schema {
 		form("MergeOp",
 			members{"merge": keySchema("order-1"), "value": {Description: "A JSON Merge Patch (RFC 7396)."}}, nil),
 		form("CheckOp", members{"check": keySchema("buyer-1")}, nil),
+		form("NextIntoOp",
+			members{"next": keySchema("order-no"), "into": keySchema("order-1"), "path": member}, members{"number": number}),
+		{
+			Title: "NextOp", Type: "object", Properties: members{"next": keySchema("order-no"), "number": number},
+			Required: []string{"next"}, AdditionalProperties: false,
+		},
 	}}
 }
 
@@ -108,14 +123,26 @@ func (in *input) operation(i int, o *op) *pb.Op {
 			verbs++
 		}
 	}
+	if o.Next != nil {
+		translated.Next = &pb.Next{Sequence: string(*o.Next)}
+		verbs++
+	}
 	switch {
 	case verbs != 1:
 		in.refuse(validate.Invalid(
-			`operation %d must name its key with one of "put", "delete", "add", "merge" and "check"`, i))
+			`operation %d must have one of "put", "delete", "add", "merge", "check" and "next"`, i))
 	case (o.Put != nil || o.Merge != nil) != (o.Value != nil):
 		in.refuse(validate.Invalid(`operation %d: a put or a merge needs a "value", and no other takes one`, i))
-	case o.Add == nil && (o.Path != nil || o.By != nil || o.Min != nil || o.Max != nil):
-		in.refuse(validate.Invalid(`operation %d: only an add takes "path", "by", "min" and "max"`, i))
+	case o.Add == nil && (o.Path != nil && o.Next == nil || o.By != nil || o.Min != nil || o.Max != nil):
+		in.refuse(validate.Invalid(`operation %d: only an add takes "by", "min" and "max", and only it or a next "path"`, i))
+	case o.Next == nil && o.Into != nil:
+		in.refuse(validate.Invalid(`operation %d: only a next takes "into"`, i))
+	case o.Next != nil && (o.Into != nil || o.Path != nil):
+		if o.Into == nil || o.Path == nil || *o.Into == "" {
+			in.refuse(validate.Invalid(`operation %d: to set a member, a next needs a key in "into", and a "path"`, i))
+			break
+		}
+		translated.Key, translated.Next.Path = string(*o.Into), *o.Path
 	case o.Add != nil && (o.Path == nil || o.By == nil):
 		in.refuse(validate.Invalid(`operation %d: an add needs "path" and "by"`, i))
 	case o.Add != nil:
@@ -142,7 +169,12 @@ func (in *input) integer(i int, name string, value json.RawMessage) *int64 {
 
 // appendOp makes an operation look as it does in a commit.
 func appendOp(b []byte, o *pb.Op) []byte {
-	b = appendString(appendName(append(b, '{'), o.Verb()), o.Key)
+	b = appendName(append(b, '{'), o.Verb())
+	if o.Next != nil {
+		b = appendNext(b, o)
+	} else {
+		b = appendString(b, o.Key)
+	}
 	if len(o.Value) > 0 {
 		b = append(appendName(b, "value"), o.Value...)
 	}
@@ -164,6 +196,18 @@ func appendOp(b []byte, o *pb.Op) []byte {
 		b = appendString(appendName(b, "if_none_match"), "*")
 	}
 	return append(b, '}')
+}
+
+func appendNext(b []byte, o *pb.Op) []byte {
+	b = appendString(b, cmp.Or(o.Next.Sequence, "(all, for a restore)"))
+	if o.Key != "" {
+		b = appendString(appendName(b, "into"), o.Key)
+		b = appendString(appendName(b, "path"), o.Next.Path)
+	}
+	if number := cmp.Or(o.Next.Number, o.Next.RestoresAbove); number != 0 {
+		b = strconv.AppendUint(appendName(b, "number"), number, 10)
+	}
+	return b
 }
 
 func appendInteger(b []byte, name string, n *int64) []byte {

@@ -20,7 +20,7 @@ import (
 // Where JSON differs from protobuf.
 var (
 	renamed = map[protoreflect.FullName]string{"homeport.v1.Tenant.name": "tenant"}
-	hidden  = set("Credential.secret_hash", "Credential.tenant_creation", "Tenant.creation",
+	hidden  = set("Credential.secret_hash", "Credential.tenant_creation", "Tenant.creation", "Tenant.numbers",
 		"Operation.creation", "Tenant.first_epoch", "Credential.tenant_first_epoch", "Operation.first_epoch",
 		"StatusResponse.boot_ids")
 	// omittedIfEmpty are fields that only some answers have.

@@ -1,9 +1,11 @@
 package validate
 
 import (
+	"cmp"
 	"unicode"
 	"unicode/utf8"
 
+	"tidewell.dev/homeport/internal/core/generation"
 	"tidewell.dev/homeport/internal/limits"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
@@ -38,4 +40,19 @@ func validStartOfKey(what, text string) *pb.Error {
 		}
 	}
 	return nil
+}
+
+// validTarget checks what an operation names: a record, a sequence, or both.
+func validTarget(op *pb.Op) *pb.Error {
+	switch next := op.Next; {
+	case next == nil:
+		return validKey("a key", op.Key)
+	case next.Number != 0:
+		return Invalid("a next cannot choose its number")
+	case next.RestoresAbove != 0:
+		fromDate := next.RestoresAbove > generation.Epochs(1) && next.RestoresAbove < limits.HighestNumber
+		return That(fromDate && next.Sequence == "" && op.Key == "", "only a restore sets restores_above")
+	default:
+		return cmp.Or(validKey("a sequence's name", next.Sequence), validKey("a key", cmp.Or(op.Key, "none")))
+	}
 }

@@ -149,7 +149,7 @@ func validCommit(r *pb.CommitRequest) *pb.Error {
 		if bytes > limits.CommitBytes {
 			return TooLarge("a commit's documents may take %d bytes in all; split it", limits.CommitBytes)
 		}
-		refusal = cmp.Or(validKey("a key", op.Key), validText("an ETag", op.GetIfMatch(), limits.OpaqueBytes),
+		refusal = cmp.Or(validTarget(op), validText("an ETag", op.GetIfMatch(), limits.OpaqueBytes),
 			validDocument(op), StrongETag(op.GetIfMatch()))
 	}
 	if refusal == nil && r.WorkedOut() {

@@ -68,6 +68,7 @@ function spelled(asked) {
     add: `Add ${asked.by} to ${asked.path || 'the document'}`,
     merge: `Merge ${asked.value}`,
     check: 'Check',
+    next: `Take number ${asked.number ?? '(not known)'} of ${asked.next}${asked.path ? ` into ${asked.path}` : ''}`,
   }[verbOf(asked)];
   return visible([
     action,

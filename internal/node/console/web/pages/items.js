@@ -20,10 +20,13 @@ export function originOf({ written_unix_ms: written, outcome_unknown: rescued, e
   return rescued ? `${when} · rescued after damage` : `${when} under epoch ${epoch} · stranded in term ${term}`;
 }
 
-export const verbOf = asked => ['put', 'delete', 'add', 'merge', 'check'].find(verb => verb in asked);
+export const verbOf = asked => ['put', 'delete', 'add', 'merge', 'check', 'next'].find(verb => verb in asked);
+
+/** A next names its sequence under its verb, and need have no record. */
+const keyOf = asked => asked.into ?? ('next' in asked ? `Sequence ${asked.next}` : asked[verbOf(asked)]);
 
 /** Maps each key to the operations that the client sent for it. It is empty for plain puts and deletes. */
-export const askedByKey = item => Map.groupBy(item.asked ?? [], asked => asked[verbOf(asked)]);
+export const askedByKey = item => Map.groupBy(item.asked ?? [], keyOf);
 
 /** Whether a replay works these operations out on the record as it is. If not, it replaces the record. */
 export const onlyEdit = (asked = []) => asked.length > 0 && !asked.some(each => 'put' in each || 'delete' in each);

@@ -1,0 +1,122 @@
+package apply
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"tidewell.dev/homeport/internal/core/shard/keyspace"
+	"tidewell.dev/homeport/internal/core/shard/numbering"
+	"tidewell.dev/homeport/internal/core/shard/rules"
+	"tidewell.dev/homeport/internal/core/shard/schema"
+	"tidewell.dev/homeport/internal/core/shard/shardpb"
+	"tidewell.dev/homeport/internal/edit"
+	"tidewell.dev/homeport/internal/limits"
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
+
+// The owner gives a commit its numbers as it works the commit out (package numbering). The entry carries the changes of
+// the table with what they replace, so the other region only stores them, and a retraction can take them back.
+//
+// A replay keeps the numbers that its write was given, and leaves the counts alone: the takeover has passed them.
+
+// needsNumber is false of a stranded write's next, unless only its command was rescued.
+func needsNumber(op edit.Op) bool { return op.Next != nil && op.Sum == nil }
+
+func hasNumber(op edit.Op) bool { return op.Next != nil && op.Sum != nil }
+
+// takeNumbers gives a commit the numbers that it lacks, and returns what its entry is to change, or nil. It stores
+// nothing, so a commit that is refused has used none.
+func (c *Change) takeNumbers(w *rules.Working) (*shardpb.NumbersChange, *pb.Error) {
+	if !slices.ContainsFunc(w.Ops, needsNumber) {
+		return nil, nil
+	}
+	was, now := c.NumbersOf(w.Tenant, c.current(w.Tenant), c.ShardState)
+	numbering.NoteDelivery(now, c.Here, KnownDelivered(c.State))
+	change, counts := &shardpb.NumbersChange{Was: was, Now: now}, map[string]*shardpb.CountChange{}
+	for i := range w.Ops {
+		op := &w.Ops[i]
+		if !needsNumber(*op) {
+			continue
+		}
+		name := op.Next.Sequence
+		if name == "" {
+			now.Shift = max(now.Shift, op.Next.RestoresAbove)
+			continue
+		}
+		if counts[name] == nil {
+			counts[name] = c.beginCount(w.Tenant, name, change)
+		}
+		counts[name].Now++
+		now.Given++
+		number := now.Shift + counts[name].Now
+		op.Sum = new(int64(number))
+		if number > limits.HighestNumber {
+			op.Failure = edit.Failf(pb.ReasonOverflow, "cannot be given a number, since sequence %q has reached 2^53", name)
+		}
+	}
+	return change, c.refuseNumbers(now)
+}
+
+// beginCount adds a sequence to a change.
+func (c *Change) beginCount(tenant, sequence string, change *shardpb.NumbersChange) *shardpb.CountChange {
+	count := &shardpb.CountChange{Sequence: sequence}
+	keyspace.Uvarints(c.Get(c.sequenceKey(tenant, sequence)), &count.Was)
+	count.Now = count.Was
+	if count.Was == 0 {
+		change.Now.Sequences++
+	}
+	change.Counts = append(change.Counts, count)
+	return count
+}
+
+// refuseNumbers returns nil if a tenant's sequences may come to this.
+func (c *Change) refuseNumbers(n *shardpb.Numbers) *pb.Error {
+	switch {
+	case n.Sequences > limits.Sequences:
+		return pb.Errorf(pb.Code_CODE_TOO_LARGE, "a tenant may have %d sequences; use one that it has", limits.Sequences)
+	case n.Given-n.Delivered > limits.UnreplicatedNumbers:
+		return pb.Errorf(pb.Code_CODE_OVERLOADED, "the tenant has taken %d numbers that %s has not heard of, and a takeover "+
+			"could give further ones twice; try again once it has caught up", limits.UnreplicatedNumbers, c.Here.Other().Name())
+	}
+	return nil
+}
+
+func (c *Change) sequenceKey(tenant, sequence string) []byte {
+	return c.Named(schema.Sequences, tenant+"\x00"+sequence)
+}
+
+// keepNumbers makes a write's changes of its tenant's sequences.
+func (c *Change) keepNumbers(origin pb.Region, offset uint64, e *shardpb.Entry) {
+	if e.Numbers == nil {
+		return
+	}
+	now := e.Numbers.Now.CloneVT()
+	now.LastOrigin, now.LastOffset = origin, offset
+	c.store(c.Named(schema.Sequences, e.Tenant), now)
+	for _, count := range e.Numbers.Counts {
+		c.setCount(e.Tenant, count.Sequence, count.Now)
+	}
+}
+
+// retractNumbers takes those back.
+func (c *Change) retractNumbers(e *shardpb.Entry) {
+	if e.Numbers == nil {
+		return
+	}
+	if key := c.Named(schema.Sequences, e.Tenant); e.Numbers.Was == nil {
+		c.delete(key)
+	} else {
+		c.store(key, e.Numbers.Was)
+	}
+	for _, count := range e.Numbers.Counts {
+		c.setCount(e.Tenant, count.Sequence, count.Was)
+	}
+}
+
+func (c *Change) setCount(tenant, sequence string, count uint64) {
+	if key := c.sequenceKey(tenant, sequence); count == 0 {
+		c.delete(key)
+	} else {
+		c.Set(key, binary.AppendUvarint(nil, count))
+	}
+}

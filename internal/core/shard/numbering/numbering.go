@@ -1,0 +1,105 @@
+// Package numbering says which numbers a tenant's sequences give, as pure functions.
+//
+// A number is its sequence's count plus the tenant's shift. The count rises by one, is replicated with the write that
+// took it, and is undone with that write. So after a takeover the survivor's count may lack numbers that buyers have
+// seen. The shift passes them, by two rules:
+//
+//  1. An owner gives at most [limits.UnreplicatedNumbers] that the other region does not have.
+//  2. Each change of epoch but a move raises the shift, by more than that for every epoch that it has passed.
+//
+// Two histories of a tenant that have parted therefore have counts that differ by less than one step of the shift. And
+// they never share an epoch from after their parting, which takeovers, raises and epoch bumps already see to. So their
+// numbers are apart, with no word between the regions and nothing to do at the takeover itself.
+//
+// journal/decisions/numbers.md has the whole argument, and its limits.
+package numbering
+
+import (
+	"slices"
+
+	"tidewell.dev/homeport/internal/core/generation"
+	"tidewell.dev/homeport/internal/core/shard/keyspace"
+	"tidewell.dev/homeport/internal/core/shard/ownership"
+	"tidewell.dev/homeport/internal/core/shard/shardpb"
+	"tidewell.dev/homeport/internal/limits"
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
+
+// PerEpoch is what the shift rises by for one epoch. A generation is worth its own generation.Step, since dates use
+// nearly all of 53 bits. That is 9.618 of these: it passes eight forgotten epochs, and by the golden ratio no small
+// count of generations lands where some count of epochs would.
+const PerEpoch = 5_198_503
+
+const _ = uint(PerEpoch - limits.UnreplicatedNumbers - limits.CommitOps)
+
+// worth returns the shift that a tenant's epoch stands for.
+func worth(epoch uint64, t *keyspace.Row) uint64 {
+	risen := epoch - min(epoch, t.OriginalEpoch()+t.ImportedEpochs)
+	ofTakeovers := risen % generation.Step
+	return risen - ofTakeovers + ofTakeovers*PerEpoch
+}
+
+// lastBreak returns the latest epoch that may have begun without all the writes before it. If the history does not
+// reach back far enough to tell, it returns the oldest that the history has.
+func lastBreak(n *shardpb.Numbers, t *keyspace.Row, history []*pb.EpochChange) uint64 {
+	for _, change := range slices.Backward(history) {
+		if change.Epoch <= n.Epoch {
+			return n.ShiftedFor
+		}
+		if change.Cause != "move" {
+			return change.Epoch
+		}
+	}
+	if len(history) == 0 {
+		return t.Epoch
+	}
+	return history[0].Epoch
+}
+
+// CatchUp raises a tenant's shift for the epochs that it has had since its last number. It asks for the tenant's
+// history only if there are any.
+func CatchUp(n *shardpb.Numbers, t *keyspace.Row, logs *ownership.ShardState, history func() []*pb.EpochChange) {
+	if n.Epoch == 0 {
+		n.Epoch, n.ShiftedFor = t.OriginalEpoch(), t.OriginalEpoch()
+	}
+	// Until its shard has had a takeover or an epoch bump, a tenant has only moved, however long its history.
+	onlyMoved := ownership.Term(logs.Term) == ownership.FirstTerm && logs.Outbox.EpochBumps+logs.Inbox.EpochBumps == 0
+	if n.Epoch == t.Epoch || onlyMoved && t.ReplayedEpoch == 0 {
+		n.Epoch = t.Epoch
+		return
+	}
+	if epoch := lastBreak(n, t, history()); epoch > n.ShiftedFor {
+		was, now := worth(n.ShiftedFor, t), worth(epoch, t)
+		n.Shift += max(now, was+PerEpoch) - was // An epoch bump may take keyspace.MostRise off again.
+		n.ShiftedFor = epoch
+	}
+	n.Epoch = t.Epoch
+}
+
+// NoteDelivery takes in how far the other region has this one's log.
+//
+// It keeps no list of the writes that are on their way, but only the last and one earlier, which is replaced once it
+// has arrived. So Delivered is behind by two round trips at most.
+func NoteDelivery(n *shardpb.Numbers, here pb.Region, delivered uint64) {
+	switch {
+	case n.LastOrigin != here || n.LastOffset <= delivered:
+		n.Delivered, n.Awaited, n.AwaitedOffset = n.Given, 0, 0
+	case n.AwaitedOffset <= delivered:
+		n.Delivered, n.Awaited, n.AwaitedOffset = max(n.Delivered, n.Awaited), n.Given, n.LastOffset
+	}
+}
+
+// Highest returns a number that none of the tenant's sequences has passed.
+func Highest(n *shardpb.Numbers) uint64 { return n.Shift + n.Given }
+
+// restoreMargin is for what a tenant was given while its backup was being taken.
+const restoreMargin = 10_000_000_000
+
+// AfterRestore returns the shift of a tenant that is restored from a backup, given the backup's Highest and two dates.
+//
+// Nothing tells what the backup's tenant has given since. But the calendar gains a generation every 5 s, which is more
+// than any tenant's numbers can, by its writes, takeovers and recoveries together.
+func AfterRestore(highest uint64, takenUnixMs, nowUnixMs int64) uint64 {
+	taken, now := generation.Epochs(generation.OfDate(takenUnixMs)), generation.Epochs(generation.OfDate(nowUnixMs))
+	return max(highest, taken) + (now - min(now, taken)) + restoreMargin
+}
