@@ -74,8 +74,7 @@ func (r *reader) firstDifference(call *Call, l *line) (key string, differs bool)
 	}
 	n := len(page.Items)
 	for _, key := range r.keys {
-		// Cursors are opaque, so at an open end the page answers only up to its own items.
-		before := request.Cursor != "" && (n == 0 || precedes(key, page.Items[0].Key))
+		before := r.listedEarlier(call, key, precedes)
 		beyond := page.Next != "" && (n == 0 || precedes(page.Items[n-1].Key, key))
 		if listed[key] || before || beyond || !inRange(request, key) {
 			continue

@@ -38,7 +38,7 @@ func hasAdd(ops []*pb.Op) bool {
 func (k stockKeeper) judgeGuards(ops []*pb.Op, at stockAt, changesToo bool) outcome {
 	result := pass
 	for _, op := range ops {
-		if !onStock(op) {
+		if !isStock(op.Key) {
 			continue
 		}
 		v, sure := at(op.Key)
@@ -191,7 +191,7 @@ func (k stockKeeper) force(w *write, at stockAt, forced map[string]version) {
 		changes := func(op *pb.Op) bool { return op.Key == key && !op.Check }
 		if slices.ContainsFunc(k.asked(w), changes) {
 			before, _ := at(key)
-			document, _ := json.Marshal(workOut(k.asked(w), key, before.value).document) // It came from JSON.
+			document, _ := json.Marshal(workOut(k.withNumbers(w, key, nil), key, before.value).document) // It came from JSON.
 			forced[key] = version{write: w, value: document}
 		}
 	}
@@ -202,6 +202,9 @@ func (k stockKeeper) force(w *write, at stockAt, forced map[string]version) {
 func (k stockKeeper) checkForecast(w *write, o outlook, surelyWritten bool) {
 	switch says, key := w.item.Conflict, w.item.ConflictKey; {
 	case says == pb.StrandedConflict_STRANDED_CONFLICT_GUARD:
+		if strings.Contains(w.item.ForceRefusal, "number") && len(k.creations) == 0 && !k.disksLostSince(0) {
+			k.violate(ruleNumbers, "an item cannot be replayed for its number, which nothing else can have", w.item)
+		}
 		if key != "" && (o.inTurn == pass || o.first && o.now == pass) {
 			k.violate(ruleConflict, "an item says that a guard on "+key+" fails, and none does in its turn", w.item)
 		}

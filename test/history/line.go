@@ -130,7 +130,7 @@ func (l *line) extend(w *write) {
 		l.versions = map[string][]version{}
 	}
 	for _, op := range slices.Concat(w.item.GetAsked(), w.ops) { // An item may lack what its adds and merges left.
-		if op.Check {
+		if op.Check || op.Key == "" {
 			continue
 		}
 		versions := l.versions[op.Key]

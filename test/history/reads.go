@@ -22,14 +22,16 @@ func (f floor) allows(l *line) bool {
 // reader walks through a tenant's reads in the order in which they were sent.
 type reader struct {
 	*tenant
-	shown  map[string]floor   // by the token that a read returned
-	byNode map[string][]floor // what each node showed of its own region; why is the call
-	passed map[string][]floor // and what it showed of the other
-	keys   []string           // all that were ever written, sorted
+	shown      map[string]floor   // by the token that a read returned
+	byNode     map[string][]floor // what each node showed of its own region; why is the call
+	passed     map[string][]floor // and what it showed of the other
+	keys       []string           // all that were ever written, sorted
+	pageBefore map[string]*Call   // the page of a snapshot that gave each cursor
 }
 
 func (t *tenant) checkReads() {
 	r := reader{tenant: t, shown: map[string]floor{}, byNode: map[string][]floor{}, passed: map[string][]floor{}}
+	r.pageBefore = map[string]*Call{}
 	keys := map[string]bool{}
 	for _, l := range t.lines {
 		for key := range l.versions {
@@ -38,7 +40,7 @@ func (t *tenant) checkReads() {
 	}
 	r.keys = slices.Sorted(maps.Keys(keys))
 	for _, call := range t.calls {
-		if !call.Request.ReadsRecords() {
+		if !call.Request.Traits().Has(pb.OfRecords) {
 			continue
 		}
 		if call.passedOn() {
@@ -47,6 +49,12 @@ func (t *tenant) checkReads() {
 		if call.OK() || call.Code() == pb.Code_CODE_NOT_FOUND {
 			t.Reads++
 			r.checkServed(call)
+			if call.Request.Traits().Has(pb.AtOwner) {
+				r.checkLatest(call)
+			}
+			if call.Request.Traits().Has(pb.AtMoment) {
+				r.checkSnapshot(call)
+			}
 		} else {
 			r.checkRefused(call)
 		}
@@ -64,6 +72,9 @@ func (t *tenant) checkPassedOn(call *Call) {
 }
 
 func tokenPresented(call *Call) string {
+	if call.continuesSnapshot() { // It is read at the first page's token, which is in its cursor.
+		return ""
+	}
 	return call.Request.GetGet().GetAfter() + call.Request.GetList().GetAfter() + call.Request.GetGetMany().GetAfter()
 }
 
@@ -207,7 +218,7 @@ func (r *reader) restartFloor(call *Call, byNode map[string][]floor) (most floor
 			crash = f
 		}
 	}
-	if crash == nil || r.disksLostIn(call.Region, 0) {
+	if crash == nil || call.continuesSnapshot() || r.disksLostIn(call.Region, 0) {
 		return floor{}
 	}
 	shown := byNode[call.Node]

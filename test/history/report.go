@@ -31,6 +31,9 @@ const (
 	ruleLinear      Rule = "P3 writes are linearizable"
 	rulePrefix      Rule = "P3 a read shows a prefix of the order"
 	ruleToken       Rule = "P3 a token gives read-your-writes, or says truly why not"
+	ruleLatest      Rule = "P3 a read with latest shows every write that was acknowledged before it"
+	ruleSnapshot    Rule = "P3 the pages of a snapshot are as of one write"
+	ruleNumbers     Rule = "P3 a sequence gives no number twice, and a replay keeps its own"
 	ruleUnique      Rule = "P3 tokens and ETags are unique"
 	ruleLogStable   Rule = "P3 a log's entries never change"
 	ruleFeed        Rule = "P3 whoever applies the change feed ends with the store's records"
@@ -65,6 +68,8 @@ type Report struct {
 	Calls, Faults, Tenants int
 	// WorkedOut counts the writes with stock, and WorkedOutAgain the stock records in their replays without force.
 	WorkedOut, WorkedOutAgain int
+	// These count the reads with latest, the later pages of snapshots, and the numbers that were judged.
+	LatestReads, SnapshotPages, Numbers int
 	// Acknowledged and Unknown count attempts at writes; Reads counts those that were served.
 	Acknowledged, Unknown, Reads int
 	// Survived, Stranded and Lost count writes by their fate. Lost are acknowledged ones only.

@@ -30,6 +30,8 @@ func (t *tenant) checkStock() {
 			delete(k.sent, contentOf(opsOf(item)))
 		}
 	}
+	k.checkNumbers()
+	k.checkNoGaps()
 	outlooks := k.outlooks()
 	for _, w := range t.writes {
 		if k.asked(w) == nil {
@@ -54,7 +56,7 @@ func (k stockKeeper) asked(w *write) []*pb.Op { return k.sent[contentOf(w.ops)] 
 
 func stockKeys(ops []*pb.Op) (keys []string) {
 	for _, op := range ops {
-		if onStock(op) && !slices.Contains(keys, op.Key) {
+		if isStock(op.Key) && !slices.Contains(keys, op.Key) {
 			keys = append(keys, op.Key)
 		}
 	}
@@ -83,11 +85,12 @@ func (k stockKeeper) checkOutcome(w *write, key string) {
 	if !sure {
 		return
 	}
-	want := workOut(k.asked(w), key, before.value)
+	after, afterIsSure := w.line.at(key, w.seq)
+	want := workOut(k.withNumbers(w, key, after.value), key, before.value)
 	if len(want.failed) > 0 { // See checkGuards.
 		return
 	}
-	if after, sure := w.line.at(key, w.seq); sure && !reflect.DeepEqual(decode(after.value), want.document) {
+	if afterIsSure && !reflect.DeepEqual(decode(after.value), want.document) {
 		k.violate(ruleWorkedOut, fmt.Sprint("a write should have left ", want.document, " in ", key), w, before)
 	}
 	for _, ack := range w.acks {
@@ -143,7 +146,7 @@ func (k stockKeeper) clashingWrites(w *write, key string, upTo uint64) (anyAtAll
 }
 
 func (k stockKeeper) checkItem(w *write, o outlook) {
-	if slices.ContainsFunc(k.asked(w), (*pb.Op).WorkedOut) && !sameMessages(w.item.Asked, k.asked(w)) {
+	if slices.ContainsFunc(k.asked(w), (*pb.Op).WorkedOut) && !sameMessages(withoutNumbers(w.item.Asked), k.asked(w)) {
 		k.violate(ruleLedger, "an item does not have what was asked", w.item, describeOps(k.asked(w)))
 	}
 	written := false

@@ -18,7 +18,8 @@ const StockPrefix = "stock-"
 
 func isStock(key string) bool { return strings.HasPrefix(key, StockPrefix) }
 
-func onStock(op *pb.Op) bool { return isStock(op.Key) }
+// onStock counts a next as stock too, since its number depends on the order.
+func onStock(op *pb.Op) bool { return isStock(op.Key) || op.Next != nil }
 
 // decode keeps each number as it is spelt. It returns nil for an absent record.
 func decode(document []byte) (object map[string]any) {
@@ -48,11 +49,18 @@ func workOut(ops []*pb.Op, key string, before []byte) worked {
 	w := worked{decode(before), map[int]int64{}, map[int]bool{}}
 	for i, op := range ops {
 		switch {
-		case op.Key != key:
+		case op.Key != key || key == "":
 		case !holds(decode(before), op), op.Edits() && w.document == nil:
 			w.failed[i] = true
 		case op.Add != nil:
 			w.add(i, op.Add)
+		case op.Next != nil:
+			parent, name := parentOf(w.document, op.Next.Path)
+			if parent == nil {
+				w.failed[i] = true
+				break
+			}
+			parent[name] = json.Number(strconv.FormatUint(op.Next.Number, 10))
 		case op.Merge:
 			w.document = merged(w.document, decode(op.Value))
 		case !op.Check:
@@ -110,6 +118,8 @@ func fieldsSet(op *pb.Op) []string {
 		return nil
 	case op.Add != nil:
 		return []string{op.Add.Path + "/"}
+	case op.Next != nil:
+		return []string{op.Next.Path + "/"}
 	case op.Merge:
 		return leaves("/", decode(op.Value))
 	}

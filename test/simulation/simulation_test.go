@@ -79,6 +79,17 @@ func TestSeedsWithStock(t *testing.T) {
 	runAll(t, list)
 }
 
+func TestSeedsWithOrdering(t *testing.T) {
+	var list []uint64
+	for i := range max(*seeds/10, 1) {
+		kinds := []uint64{0, firstDamagingSeed, firstStorySeed, firstCopiesSeed, deletingSeeds, agedSeeds, firstUpgradeSeed}
+		for _, kind := range append(kinds, firstFeedSeed+firstBulkSeed+firstStockSeed+firstAlikeSeed) {
+			list = append(list, orderingSeeds+kind+*from+i)
+		}
+	}
+	runAll(t, list)
+}
+
 func TestSeedsInBulk(t *testing.T) {
 	var list []uint64
 	for i := range max(*seeds/20, 1) {

@@ -8,7 +8,7 @@ import (
 
 // wideRead is of many keys, some perhaps twice, or of a range in either direction.
 func (m *Market) wideRead(at ticket) *pb.Request {
-	anyKey := func() string { return keyName(m.rand.IntN(keysPerTenant)) }
+	anyKey := func() string { return m.keyName(m.rand.IntN(keysPerTenant)) }
 	if m.chance(0.5) {
 		read := &pb.GetManyRequest{Tenant: at.tenant, After: pb.NilIfEmpty(at.token)}
 		for range 1 + m.rand.IntN(keysPerTenant) {

@@ -40,6 +40,8 @@ type Market struct {
 	// Safe gives some writes the durability `safe`, and some repeats of writes that did not have it, and adds
 	// changes of quota. That begins once a status has shown a feature level that allows it.
 	Safe bool
+	// Ordering adds keys that are not plain, reads with latest, snapshots and numbers, from the same moment on.
+	Ordering bool
 
 	rand    *rand.Rand
 	prefix  string
@@ -121,6 +123,9 @@ func (m *Market) Learn(call *history.Call) {
 	case *pb.Response_List:
 		here.epochs[t.name] = body.List.Epoch
 		sample(m.rand, &m.tokens, ticket{t.name, body.List.Token})
+		if call.Request.GetList().Snapshot && body.List.Next != "" {
+			m.turnPage(call)
+		}
 	case *pb.Response_GetMany:
 		sample(m.rand, &m.tokens, ticket{t.name, body.GetMany.Token})
 	case *pb.Response_Tenant:
@@ -150,7 +155,7 @@ func (m *Market) learnCommit(call *history.Call, commit *pb.CommitRequest, t *te
 		if refusal := call.Response.GetError(); refusal.GetCode() == pb.Code_CODE_STALE_EPOCH {
 			m.sides[call.Region].epochs[t.name] = refusal.Epoch
 		}
-		if m.Stock {
+		if m.Stock || m.Ordering {
 			t.learnStock(call.Response.GetError())
 		}
 		// Some are left unknown for ever, as when a client dies.

@@ -67,10 +67,13 @@ func (m *Market) write(region pb.Region) *pb.Request {
 		count = keysPerTenant
 	}
 	for i, first := 0, m.skewed(keysPerTenant); i < count; i++ {
-		commit.Ops = append(commit.Ops, m.op(t, keyName((first+i)%keysPerTenant)))
+		commit.Ops = append(commit.Ops, m.op(t, m.keyName((first+i)%keysPerTenant)))
 	}
 	if m.Stock && m.chance(0.5) {
 		commit.Ops = m.order(t)
+	}
+	if m.ordering() && m.chance(0.4) {
+		commit.Ops = m.numberedOrder(t)
 	}
 	if m.chance(0.85) {
 		commit.IdempotencyKey = pb.NilIfEmpty(fmt.Sprintf("%s-k%d", m.prefix, m.serial))
@@ -154,6 +157,12 @@ func (m *Market) read() *pb.Request {
 	case n < 40 && len(m.tokens) > 0:
 		at = pick(m.rand, m.tokens)
 	}
+	if m.ordering() && m.chance(0.3) {
+		return m.latestRead(at)
+	}
+	if m.ordering() && m.chance(0.15) {
+		return m.snapshot(at)
+	}
 	if m.Stock && m.chance(0.2) {
 		return get(at.tenant, m.stockKey(), at.token)
 	}
@@ -161,7 +170,7 @@ func (m *Market) read() *pb.Request {
 		return m.wideRead(at)
 	}
 	if m.chance(0.6) {
-		return get(at.tenant, keyName(m.skewed(keysPerTenant)), at.token)
+		return get(at.tenant, m.keyName(m.skewed(keysPerTenant)), at.token)
 	}
 	list := &pb.ListRequest{Tenant: at.tenant, After: pb.NilIfEmpty(at.token)}
 	if m.chance(0.2) {
@@ -185,8 +194,6 @@ func (m *Market) open(region pb.Region) *pb.Request {
 	m.queue(region.Other(), creation(name, m.anyRegion()))
 	return creation(name, m.anyRegion())
 }
-
-func keyName(i int) string { return fmt.Sprintf("order-%d", i) }
 
 func creation(tenant string, home pb.Region) *pb.Request {
 	return &pb.Request{Body: &pb.Request_CreateTenant{CreateTenant: &pb.CreateTenantRequest{Tenant: tenant, Home: home}}}
