@@ -1,12 +1,13 @@
 #!/usr/bin/env python3
-"""A shop takes orders on both coasts. No order is lost or placed twice, and the stock adds up when a region dies.
+"""A shop takes orders on both coasts. When a region dies, no order is lost or placed twice, no two share a number,
+and the stock adds up.
 
 Run `make demo`, then this, and type:
 
     stock oysters 100               a delivery
     order oysters=3 lemons=2        all the lines or none
     cancel ID                       puts an open order's goods back
-    show
+    show                            all the records, as of one moment
 
 Meanwhile, in another terminal:
 
@@ -17,9 +18,10 @@ Meanwhile, in another terminal:
     bin/homeport stranded replay --all
 
 An order is one commit, which says what to take from the stock and not what the stock becomes. So buyers never race,
-and the replay of a stranded order takes its goods from the stock as it is by then. If they have been sold meanwhile,
-the order stays in the ledger with the conflict `guard`, for the merchant to decide on. So does the cancellation of an
-order that the other coast has cancelled too. Even --force makes neither, so no goods are sold or put back twice.
+and the replay of a stranded order keeps its number, and takes its goods from the stock as it is by then. If they have
+been sold meanwhile, the order stays in the ledger with the conflict `guard`, for the merchant to decide on. So does the
+cancellation of an order that the other coast has cancelled too. Even --force makes neither, so no goods are sold or put
+back twice. docs/orders.md explains these choices.
 """
 
 import argparse
@@ -32,6 +34,7 @@ import ssl
 import sys
 import time
 import urllib.error
+import urllib.parse
 import urllib.request
 import uuid
 
@@ -127,7 +130,11 @@ def change_stock(item, by):
 
 
 class Shop:
-    """One merchant's records: `stock:ITEM` is {"n": 97}, and `order:ID` is {"status": "open", "lines": {ITEM: 3}}."""
+    """One merchant's records. An item's name is any text.
+
+    stock:ITEM    {"n": 97}
+    order:ID      {"status": "open", "lines": {ITEM: 3}, "no": 1042}
+    """
 
     def __init__(self, homeport, tenant):
         self.homeport = homeport
@@ -144,23 +151,12 @@ class Shop:
         self.token = saved["token"]
         return saved["results"]
 
-    def read(self, path):
-        try:
-            after = {"Homeport-After": self.token} if self.token else {}
-            return self.homeport.send("GET", self.path + path, headers=after)
-        except Refused as refusal:
-            if refusal.code not in CUT_OFF:
-                raise
-            self.token = refusal.token  # of what has survived
-            print(CUT_OFF[refusal.code], file=sys.stderr)
-        return self.read(path)
-
     def stock(self, item, count):
         try:
             [result] = self.commit([change_stock(item, int(count))])
             return f"There are {result['value']} {item}."
         except Refused as refusal:
-            if not refusal.failed or refusal.failed[0]["etag"] is not None:
+            if not refusal.failed or refusal.failed[0]["reason"] != "missing":
                 raise
         self.introduce(item)
         return self.stock(item, count)
@@ -186,6 +182,7 @@ class Shop:
         name = uuid.uuid4().hex[:16]
         ops = [change_stock(item, -count) for item, count in lines.items()]
         ops.append({"put": f"order:{name}", "value": {"status": "open", "lines": lines}, "if_none_match": "*"})
+        ops.append({"next": "order-no", "into": f"order:{name}", "path": "/no"})
         try:
             results = self.commit(ops)
         except Refused as refusal:
@@ -193,22 +190,35 @@ class Shop:
                 raise
             return "Too few " + ", ".join(op["key"].removeprefix("stock:") for op in refusal.failed) + "."
         left = ", ".join(f"{result['value']} {item}" for item, result in zip(lines, results))
-        return f"Placed {name}, which leaves {left}."
+        return f"Placed {name} as number {results[-1]['value']}, which leaves {left}."
 
     def cancel(self, name):
-        """An order's lines never change, so only its status needs a guard."""
-        lines = self.read(f"/records/order:{urllib.parse.quote(name, safe='')}")["lines"]
+        """Another till may have just placed the order, so this reads the latest. Only the status needs a guard."""
+        key = urllib.parse.quote(f"order:{name}", safe="")
+        lines = self.homeport.send("GET", f"{self.path}/records/{key}?latest=true")["lines"]
         close = {"merge": f"order:{name}", "value": {"status": "cancelled"}, "if": {"/status": "open"}}
         self.commit([close] + [change_stock(item, count) for item, count in lines.items()])
         return f"Cancelled {name}."
 
     def show(self):
-        records, cursor = [], ""
+        while True:
+            try:
+                return "\n".join(f"{record['key']} {json.dumps(record['value'])}" for record in self.snapshot())
+            except Refused as refusal:
+                if refusal.code in CUT_OFF:
+                    self.token = refusal.token  # of what has survived
+                    print(CUT_OFF[refusal.code], file=sys.stderr)
+                elif refusal.code != "trimmed":  # That says that the snapshot has gone with its node.
+                    raise
+
+    def snapshot(self):
+        """Yields the records as of one write, so that the stock and the orders add up while others buy."""
+        cursor, after = "", {"Homeport-After": self.token} if self.token else {}
         while cursor is not None:
-            page = self.read("/records?" + urllib.parse.urlencode({"cursor": cursor}))
-            records += page["items"]
+            query = urllib.parse.urlencode({"snapshot": "true", "cursor": cursor})
+            page = self.homeport.send("GET", f"{self.path}/records?{query}", headers=after)
+            yield from page["items"]
             cursor = page["next"]
-        return "\n".join(f"{record['key']} {json.dumps(record['value'])}" for record in records)
 
 
 def main():

@@ -2,6 +2,7 @@ package commands
 
 import (
 	"bufio"
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -9,9 +10,11 @@ import (
 	"os"
 	"os/exec"
 	"regexp"
+	"strconv"
 	"strings"
 	"testing"
 
+	"tidewell.dev/homeport/client"
 	"tidewell.dev/homeport/internal/local"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 	"tidewell.dev/homeport/test/harness"
@@ -22,11 +25,16 @@ type buyer struct {
 	t      *testing.T
 	typing io.Writer
 	screen *bufio.Scanner
-	// told has the status of each order that any buyer was told of.
-	told map[string]string
+	// told has what any buyer was told of each order.
+	told map[string]placed
 }
 
-func startBuyer(t *testing.T, c *harness.Cluster, region string, told map[string]string) buyer {
+type placed struct {
+	Status string
+	No     int64
+}
+
+func startBuyer(t *testing.T, c *harness.Cluster, region string, told map[string]placed) buyer {
 	example := exec.CommandContext(t.Context(), "python3", "../../examples/ordering/order.py",
 		"--cluster", c.LayoutPath(), "--tenant", "cafe", "--region", region)
 	example.Stderr = os.Stderr
@@ -41,7 +49,7 @@ func startBuyer(t *testing.T, c *harness.Cluster, region string, told map[string
 
 func (b buyer) types(times int, line string) { fmt.Fprint(b.typing, strings.Repeat(line+"\n", times)) }
 
-var orderNamed = regexp.MustCompile(`^(Placed|Cancelled) (\w+)`)
+var orderNamed = regexp.MustCompile(`^(Placed|Cancelled) (\w+)(?: as number (\d+))?`)
 
 // sees returns the order that the last answer names, if any.
 func (b buyer) sees(times int, wanted string) (order string) {
@@ -52,7 +60,9 @@ func (b buyer) sees(times int, wanted string) (order string) {
 		}
 		if named := orderNamed.FindStringSubmatch(b.screen.Text()); named != nil {
 			order = named[2]
-			b.told[order] = map[string]string{"Placed": "open", "Cancelled": "cancelled"}[named[1]]
+			number, _ := strconv.ParseInt(named[3], 10, 64) // A cancellation shows none.
+			status := map[string]string{"Placed": "open", "Cancelled": "cancelled"}[named[1]]
+			b.told[order] = placed{status, cmp.Or(number, b.told[order].No)}
 		}
 	}
 	return order
@@ -71,11 +81,11 @@ func TestThePythonExampleKeepsItsStockThroughAFailover(t *testing.T) {
 	if _, err := exec.LookPath("python3"); err != nil {
 		t.Skip("it needs python3")
 	}
-	c, told := harness.Start(t, local.Options{}), map[string]string{}
+	c, told := harness.Start(t, local.Options{}), map[string]placed{}
 	east, west := startBuyer(t, c, "east", told), startBuyer(t, c, "west", told)
 	east.asks(fmt.Sprint("stock oysters ", delivered), "There are 1000 oysters.")
 	west.asks(fmt.Sprint("stock lemons ", delivered), "There are 1000 lemons.")
-	early := west.asks("order oysters=3 lemons=2", "leaves 997 oysters, 998 lemons.")
+	early := west.asks("order oysters=3 lemons=2", "as number 1, which leaves 997 oysters, 998 lemons.")
 	west.asks("order oysters=998 lemons=1 clams=1", "Too few oysters, clams.")
 	checkWarehouse := startWarehouse(t, c)
 	bothOrder := func() {
@@ -95,7 +105,7 @@ func TestThePythonExampleKeepsItsStockThroughAFailover(t *testing.T) {
 	const stranded = 42
 	c.Must(c.Kill("east"))
 	bothOrder()
-	west.asks("stock limes 0", "There are 0 limes.") // A new item takes a safe write.
+	west.asks("stock crème/limes 0", "There are 0 crème/limes.") // A new item takes a safe write.
 
 	c.Must(c.Heal())
 	c.Must(c.Start("east"))
@@ -104,6 +114,11 @@ func TestThePythonExampleKeepsItsStockThroughAFailover(t *testing.T) {
 	homeport(t, c, "stranded", "replay", "--all", "--yes")
 	west.sees(20, "Placed")
 	awaitOpenItems(t, c, 0)
+	harness.Eventually(t, "the failback", func() error {
+		_, err := harness.Run(t, "failback", "--to", "east", "--cluster", c.LayoutPath())
+		return err
+	})
+	bothOrder()
 	for _, region := range []pb.Region{pb.East, pb.West} {
 		checkTheBooks(t, c, region, told)
 	}
@@ -126,18 +141,16 @@ func awaitOpenItems(t *testing.T, c *harness.Cluster, want int) {
 	})
 }
 
-// checkTheBooks requires just the orders that buyers were told of, and all goods to be in stock or in an open order.
-func checkTheBooks(t *testing.T, c *harness.Cluster, region pb.Region, told map[string]string) {
-	auditor := c.Client().In(region)
-	_, err := auditor.Commit(t.Context(), "cafe", []*pb.Op{{Key: "stock:lemons", Check: true}}) // to read after
-	c.Must(err)
-	orders, goods := map[string]string{}, map[string]int{}
-	for record, err := range auditor.Records(t.Context(), "cafe", "") {
+// checkTheBooks requires just the orders that buyers were told of, each with a number of its own, and all goods
+// to be in stock or in an open order.
+func checkTheBooks(t *testing.T, c *harness.Cluster, region pb.Region, told map[string]placed) {
+	orders, goods, numbered := map[string]placed{}, map[string]int{}, map[int64]string{}
+	for record, err := range c.Client().In(region).Snapshot(t.Context(), "cafe", "", client.Latest()) {
 		c.Must(err)
 		var document struct {
-			N      int
-			Status string
-			Lines  map[string]int
+			placed
+			N     int
+			Lines map[string]int
 		}
 		c.Must(json.Unmarshal(record.Value, &document))
 		kind, name, _ := strings.Cut(record.Key, ":")
@@ -145,7 +158,10 @@ func checkTheBooks(t *testing.T, c *harness.Cluster, region pb.Region, told map[
 			goods[name] += document.N
 			continue
 		}
-		orders[name] = document.Status
+		if other, taken := numbered[document.No]; taken {
+			t.Errorf("the orders %s and %s both have the number %d", other, name, document.No)
+		}
+		orders[name], numbered[document.No] = document.placed, name
 		for item, count := range document.Lines {
 			if document.Status == "open" {
 				goods[item] += count
@@ -155,7 +171,7 @@ func checkTheBooks(t *testing.T, c *harness.Cluster, region pb.Region, told map[
 	if !maps.Equal(orders, told) {
 		t.Errorf("%s has the orders %v, and the buyers were told of %v", region.Name(), orders, told)
 	}
-	if !maps.Equal(goods, map[string]int{"oysters": delivered, "lemons": delivered, "limes": 0}) {
+	if !maps.Equal(goods, map[string]int{"oysters": delivered, "lemons": delivered, "crème/limes": 0}) {
 		t.Errorf("in %s the stock and the open orders add up to %v", region.Name(), goods)
 	}
 }
