@@ -43,7 +43,7 @@ func probes() []probe {
 		{name: "more operations", want: "too_large", method: "POST", path: commits, body: commitOf(1001, "2")},
 		{name: "the longest key", method: "PUT", path: records + strings.Repeat("k", 256), body: "1"},
 		{name: "a longer key", want: "invalid", method: "PUT", path: records + strings.Repeat("k", 257), body: "1"},
-		{name: "a key with a space", want: "invalid", method: "PUT", path: records + "a%20b", body: "1"},
+		{name: "a key with a tab", want: "invalid", method: "PUT", path: records + "a%09b", body: "1"},
 		{name: "what is not JSON", want: "invalid", method: "PUT", path: records + "largest", body: "{"},
 		{name: "an unknown field", want: "invalid", method: "POST", path: commits, body: `{"ops":[{"delete":"largest","if_mtach":"x"}]}`},
 		{name: "an empty condition", want: "invalid", method: "DELETE", path: records + "largest", header: [2]string{"If-Match", ""}},

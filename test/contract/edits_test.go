@@ -49,7 +49,8 @@ func testOrders(t trial) {
 		is(200).has("results", `[{"value":4},{"value":0}]`)
 	t.do("west-0", "POST ~/commits", commitOf(`{"check": "buyer"}`, takeThree, `{"merge": "none", "value": {}}`)).
 		refused(412, "precondition_failed").
-		has("failed", `[{"op":1,"key":"stock","etag":`+last.raw("etag")+`},{"op":2,"key":"none","etag":null}]`)
+		has("failed", `[{"op":1,"key":"stock","etag":`+last.raw("etag")+`,"reason":"min"},`+
+			`{"op":2,"key":"none","etag":null,"reason":"missing"}]`)
 	t.do("west-0", "POST ~/commits", commitOf(`{"check": "buyer", "if_match": `+buyer.raw("etag")+`}`,
 		`{"check": "none", "if_none_match": "*"}`)).is(200).has("results", `[{},{}]`)
 

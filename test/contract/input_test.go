@@ -2,6 +2,7 @@ package contract
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 )
 
@@ -23,7 +24,9 @@ func (t trial) sendMalformed() {
 		t.do("east-1", request, body, headers...).refused(400, "invalid")
 	}
 	for _, name := range []string{".", "..", "%2e%2e", long, "a%20b", "a%2Fb", "%00", "%C3%A9", "%ff", ""} {
-		invalid("PUT ~/records/"+name, "1")
+		if !slices.Contains([]string{"a%20b", "a%2Fb", "%C3%A9"}, name) { // Those are keys, though no tenants' names.
+			invalid("PUT ~/records/"+name, "1")
+		}
 		invalid("GET /v1/tenants/"+name+"/records/k", "")
 		invalid("PUT /v1/tenants/"+name, `{"home": "east"}`)
 	}

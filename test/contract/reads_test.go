@@ -19,7 +19,7 @@ func testRanges(t trial) {
 	} {
 		equal(t, query, t.all("west-1", "GET ~/records?limit=2&"+query, "key", saved.after()...), want)
 	}
-	for _, query := range []string{"reverse=1", "reverse=", "start=a%20b", "end=%00", "start=a&start=b"} {
+	for _, query := range []string{"reverse=1", "reverse=", "start=a%09b", "end=%00", "start=a&start=b"} {
 		t.do("east-0", "GET ~/records?"+query, "").refused(400, "invalid")
 	}
 }
@@ -40,7 +40,7 @@ func testReads(t trial) {
 	equal(t, "the most keys", t.do("east-1", "POST ~/reads", keys(1000)).is(200).count("items"), 1000)
 	t.do("east-1", "POST ~/reads", keys(1001)).refused(413, "too_large")
 	for _, body := range []string{
-		"", `{"keys": []}`, `{"keys": null}`, `{"keys": "a"}`, `{"keys": [1]}`, `{"keys": [null]}`, `{"keys": ["a b"]}`,
+		"", `{"keys": []}`, `{"keys": null}`, `{"keys": "a"}`, `{"keys": [1]}`, `{"keys": [null]}`, `{"keys": ["a\tb"]}`,
 		`{"keys": ["a"], "prefix": "a"}`,
 	} {
 		t.do("east-1", "POST ~/reads", body).refused(400, "invalid")

@@ -4,6 +4,7 @@
 // The stories are in its folders:
 //
 //	requests     reads, writes, tokens and the status, through the faults of one machine
+//	ordering     reads of the latest write, snapshots, and numbers
 //	retries      idempotency keys, over hours
 //	mirroring    the link between the regions: cuts, lag, catching up and re-seeds
 //	moves        planned changes of owner

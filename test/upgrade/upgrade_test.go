@@ -26,6 +26,10 @@ var gated = []struct {
 	headers            []string
 }{
 	{"PUT", "/v1/tenants/spare/records/safe", "{}", []string{"Homeport-Durability", "safe"}},
+	{"PUT", "/v1/tenants/spare/records/USER%2317", "{}", nil},
+	{"GET", "/v1/tenants/spare/records/USER%2317?latest=true", "", nil},
+	{"GET", "/v1/tenants/spare/records?snapshot=true", "", nil},
+	{"POST", "/v1/tenants/spare/commits", `{"ops": [{"next": "order-no"}]}`, nil},
 }
 
 var nodes = []string{"east-0", "west-0", "east-1", "west-1", "east-2", "west-2"}

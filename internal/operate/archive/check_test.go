@@ -84,7 +84,7 @@ func TestATenantThatCannotBeRestoredIsNamedAndSparesTheOthers(t *testing.T) {
 		own + `{"tenant":"bad","key":"k","value":"` + strings.Repeat("x", limits.RecordBytes) + `"}`,
 		own + `{"tenant":"bad","key":"k","text":"not JSON"}`,
 		own + `{"tenant":"bad","key":"k","text":"\"` + "\xff" + `\""}`,
-		own + `{"tenant":"bad","key":"a b","value":1}`,
+		own + `{"tenant":"bad","key":"a\tb","value":1}`,
 		own + `{"tenant":"bad","key":"k","value":1}` + "\n" + `{"tenant":"bad","key":"k","value":2}`,
 		own + good("between") + `{"tenant":"bad","key":"k","value":1}`,
 		`{"tenant":"bad","key":"k","value":1}`,

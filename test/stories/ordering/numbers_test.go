@@ -1,0 +1,183 @@
+package ordering
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"tidewell.dev/homeport/internal/limits"
+	pb "tidewell.dev/homeport/proto/homeportv1"
+	. "tidewell.dev/homeport/test/stories"
+)
+
+func shop(t *testing.T) *Cluster {
+	c := NewCluster(t, WithOneLog)
+	c.Create("acme", East)
+	c.Converge()
+	return c
+}
+
+// order puts a record, and numbers it.
+func order(key string) *pb.Request {
+	request := Put("acme", key, "{}", key)
+	commit := request.GetCommit()
+	commit.Ops = append(commit.Ops, &pb.Op{Key: key, Next: &pb.Next{Sequence: "no", Path: "/no"}})
+	return request
+}
+
+func take(count int, sequence string) *pb.Request {
+	request := Put("acme", "", "", "")
+	request.GetCommit().Ops = slices.Repeat([]*pb.Op{{Next: &pb.Next{Sequence: sequence}}}, count)
+	return request
+}
+
+// lastNumber makes a commit, once the region takes writes, and returns the number of its last operation.
+func lastNumber(c *Cluster, region pb.Region, request *pb.Request) int64 {
+	c.Helper()
+	made := func(r *pb.Response) bool { return r.GetCommit() != nil }
+	results := c.Poll(region, request, made).GetCommit().Results
+	return results[len(results)-1].GetValue()
+}
+
+func wantAbove(c *Cluster, number, earlier int64) {
+	c.Helper()
+	if number <= earlier || number > limits.HighestNumber {
+		c.Fatalf("number %d came after %d", number, earlier)
+	}
+}
+
+func TestNumbersRiseByOneThroughRefusalsRepeatsAndMoves(t *testing.T) {
+	c := shop(t)
+	Equal(c, "the first number", lastNumber(c, East, order("a")), 1)
+	Equal(c, "a repeat's", lastNumber(c, West, order("a")), 1)
+	refused := order("a")
+	refused.GetCommit().IdempotencyKey, refused.GetCommit().Ops[0].IfAbsent = nil, true
+	c.Expect(pb.Code_CODE_PRECONDITION_FAILED, East, refused)
+	Equal(c, "another sequence's", lastNumber(c, East, take(3, "invoice")), 3)
+	for range 7 { // More epochs than a tenant remembers.
+		c.MoveThereAndBack("acme")
+	}
+	Equal(c, "the second number", lastNumber(c, West, order("b")), 2)
+	c.Converge()
+	c.WantRecord("b", `{"no":2}`)
+}
+
+func TestAStrandedOrderKeepsANumberThatNobodyElseGets(t *testing.T) {
+	c := shop(t)
+	c.Must(East, order("a"))
+	c.Converge()
+	c.Strand("acme", order("b"), take(1, "begun in the cut"), order("c"))
+	after := lastNumber(c, West, order("d"))
+	wantAbove(c, after, 3)
+	wantAbove(c, lastNumber(c, West, take(1, "begun in the cut")), 1)
+
+	c.BringBack(East)
+	Equal(c, "the number in the ledger", c.ItemsFor("b")[0].Asked[1].Next.Number, 2)
+	Equal(c, "the refused replays", c.ReplayAll(West), "")
+	c.WantRecord("b", `{"no":2}`)
+	c.WantRecord("c", `{"no":3}`)
+	Equal(c, "a repeat's number", lastNumber(c, East, order("c")), 3)
+	last := lastNumber(c, West, order("e"))
+	wantAbove(c, last, after)
+	c.FailBack("acme")
+	Equal(c, "the number after the failback", lastNumber(c, East, order("f")), last+1)
+	c.Converge()
+}
+
+func TestATakeoverLeavesNoGapInTheSurvivorsOwnTenant(t *testing.T) {
+	c := shop(t)
+	c.Must(East, order("a"))
+	c.Create("other", West)
+	c.Converge()
+	c.Kill(West)
+	c.AwaitOwner("other", East)
+	Equal(c, "the second number", lastNumber(c, East, order("b")), 2)
+}
+
+func TestNumbersPassThoseThatWereLostWithTheirDisks(t *testing.T) {
+	c := shop(t)
+	c.Must(East, order("a"))
+	c.Converge()
+	c.Cut()
+	lost := lastNumber(c, East, take(500, "no"))
+	c.Heal()
+	c.RestartWith(East, nil)
+	c.Attend()
+	wantAbove(c, lastNumber(c, West, order("b")), lost)
+}
+
+func TestATenantTakesNoMoreNumbersInACutThanATakeoverPasses(t *testing.T) {
+	c := shop(t)
+	c.Cut()
+	for range limits.UnreplicatedNumbers / limits.CommitOps {
+		c.Must(East, take(limits.CommitOps, "n"))
+	}
+	refusal := c.Expect(pb.Code_CODE_OVERLOADED, East, take(1, "n")).GetError()
+	Equal(c, "the refusal names its cause", strings.Contains(refusal.Detail, "numbers"), true)
+	c.Must(East, Put("acme", "plain", "1", ""))
+	c.Kill(East)
+	c.AwaitOwner("acme", West)
+	wantAbove(c, lastNumber(c, West, take(1, "n")), limits.UnreplicatedNumbers)
+}
+
+func TestATenantHasOnlySoManySequences(t *testing.T) {
+	c := shop(t)
+	for i := 0; i < limits.Sequences; i += limits.CommitOps {
+		request := take(limits.CommitOps, "")
+		for j := range limits.CommitOps {
+			request.GetCommit().Ops[j] = &pb.Op{Next: &pb.Next{Sequence: fmt.Sprint(i + j)}}
+		}
+		c.Must(East, request)
+	}
+	c.Expect(pb.Code_CODE_TOO_LARGE, East, take(1, "one more"))
+	Equal(c, "an old sequence's number", lastNumber(c, East, take(1, "7")), 2)
+}
+
+func TestANumberStaysBelowWhatADoubleHolds(t *testing.T) {
+	c := shop(t)
+	restore := take(1, "")
+	restore.GetCommit().Ops[0].Next.RestoresAbove = limits.HighestNumber - 1
+	c.Must(East, restore)
+	Equal(c, "the last number", lastNumber(c, East, order("a")), limits.HighestNumber)
+	refusal := c.Expect(pb.Code_CODE_PRECONDITION_FAILED, East, order("b")).GetError()
+	Equal(c, "the reason", refusal.Failed[0].Reason, pb.ReasonOverflow)
+}
+
+// On a false word both regions create one tenant, and each begins its sequence at 1.
+func TestANumberOfARivalsTenantIsNotReplayed(t *testing.T) {
+	c := NewCluster(t, WithOneLog, TwoSites)
+	c.Cut()
+	c.Must(West, ConfirmDown(East))
+	c.Must(East, ConfirmDown(West))
+	c.Run(20 * time.Second)
+	for _, region := range []pb.Region{East, West} {
+		c.Insist(region, CreationUnder("sign-up", "acme", East), "")
+		Equal(c, "the first number", lastNumber(c, region, order(region.Name())), 1)
+	}
+	c.Heal()
+	c.Converge()
+	refusals := 0
+	for _, item := range c.Ledger(West) {
+		if strings.Contains(c.Do(West, Force(item.Id)).GetError().GetDetail(), "number may have been given") {
+			refusals++
+		}
+	}
+	Equal(c, "the replays that were refused for their numbers", refusals, 1)
+}
+
+func TestTheNewFeaturesWaitForTheUpgrade(t *testing.T) {
+	c := NewCluster(t, WithOneLog, BeforeUpgrade)
+	c.Create("acme", East)
+	c.Must(East, Put("acme", "a", "1", ""))
+	requests := []*pb.Request{order("b"), Put("acme", "ann@example.com", "1", ""), latest("a"), firstPage()}
+	for _, request := range requests {
+		c.Expect(pb.Code_CODE_CONFLICT, East, request)
+	}
+	c.Upgrade()
+	for _, request := range requests {
+		c.Insist(West, request, "")
+	}
+	c.Converge()
+}

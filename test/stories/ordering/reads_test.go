@@ -1,0 +1,110 @@
+package ordering
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"tidewell.dev/homeport/internal/limits"
+	"tidewell.dev/homeport/internal/machine"
+	pb "tidewell.dev/homeport/proto/homeportv1"
+	. "tidewell.dev/homeport/test/stories"
+)
+
+func latest(key string) *pb.Request {
+	request := Get("acme", key, "")
+	request.GetGet().Latest = true
+	return request
+}
+
+func firstPage() *pb.Request {
+	return &pb.Request{Body: &pb.Request_List{List: &pb.ListRequest{Tenant: "acme", Limit: 1, Snapshot: true}}}
+}
+
+func pageAfter(page *pb.Response) *pb.Request {
+	request := firstPage()
+	request.GetList().Cursor = page.GetList().Next
+	return request
+}
+
+func TestEveryNodeReadsTheLatestWrite(t *testing.T) {
+	c := shop(t)
+	c.SlowTopic(East, machine.TopicMirror, 300*time.Millisecond)
+	for i, n := range c.EveryNode() {
+		c.Must(East, Put("acme", "a", fmt.Sprint(i), ""))
+		Equal(c, "what "+n.Name+" read", string(c.DoAt(n, latest("a")).GetGet().GetValue()), fmt.Sprint(i))
+	}
+}
+
+func TestAFollowerThatIsBehindGivesNoOldAnswerAsTheLatest(t *testing.T) {
+	c := shop(t)
+	leader, others := c.LeaderOf(East, "acme")
+	c.Must(East, Put("acme", "a", "1", ""))
+	c.Run(time.Second)
+	behind := []*Node{others[0]}
+	c.Blocked = func(from, to machine.Peer) bool { return IsAt(behind, from) || IsAt(behind, to) }
+	Equal(c, "the write was made", c.DoAt(leader, Put("acme", "a", "2", "")).GetCommit() != nil, true)
+	Equal(c, "a plain read", string(c.DoAt(others[0], Get("acme", "a", "")).GetGet().GetValue()), "1")
+	Equal(c, "the latest was refused", c.DoAt(others[0], latest("a")).GetError().GetCode().Passing(), true)
+}
+
+func TestOnlyTheOwnersSideOfACutHasTheLatest(t *testing.T) {
+	c := shop(t)
+	c.Cut()
+	c.Must(East, Put("acme", "a", "1", ""))
+	c.Must(East, latest("a"))
+	began := c.Now()
+	c.Expect(pb.Code_CODE_OWNER_UNREACHABLE, West, latest("a"))
+	Equal(c, "the refusal came at once", c.Now()-began < 100*time.Millisecond, true)
+}
+
+func TestARegionThatWasTakenOverHasNoLatest(t *testing.T) {
+	c := shop(t)
+	c.Must(East, Put("acme", "a", "1", ""))
+	c.Converge()
+	c.Isolate(East)
+	c.AwaitOwner("acme", West)
+	c.Insist(West, Put("acme", "a", "2", ""), "")
+	for _, n := range c.Nodes[East] {
+		Equal(c, "the answer of "+n.Name, c.DoAt(n, latest("a")).GetError().GetCode(), pb.Code_CODE_FENCED)
+	}
+	Equal(c, "what West read", string(c.Must(West, latest("a")).GetGet().Value), "2")
+}
+
+func TestASnapshotIsFollowedFromEveryNodeWhileItsTenantIsWritten(t *testing.T) {
+	c := shop(t)
+	putAll := func(value string) {
+		for i := range 7 {
+			c.Must(East, Put("acme", fmt.Sprintf("é/%d", i), value, ""))
+		}
+	}
+	putAll("1")
+	first := firstPage()
+	first.GetList().Latest = true
+	page := c.Must(West, first)
+	seq := page.GetList().Seq
+	putAll("2")
+	c.Converge()
+	for i, n := range c.EveryNode() {
+		page = c.DoAt(n, pageAfter(page))
+		if list := page.GetList(); len(list.GetItems()) != 1 || list.Seq != seq {
+			t.Fatalf("%s gave %v", n.Name, page)
+		}
+		item := page.GetList().Items[0]
+		Equal(c, "the record", item.Key+"="+string(item.Value), fmt.Sprintf("é/%d=1", i+1))
+	}
+	Equal(c, "the last cursor", page.GetList().Next, "")
+}
+
+func TestASnapshotThatWasLeftIsTrimmedOnceItsTenantIsWritten(t *testing.T) {
+	c := shop(t)
+	c.Must(East, Put("acme", "a", "1", ""))
+	c.Must(East, Put("acme", "b", "1", ""))
+	c.Converge()
+	page := c.Must(East, firstPage())
+	c.Run(2 * limits.MomentIdle)
+	c.Must(East, pageAfter(page))
+	c.Must(East, Put("acme", "b", "2", ""))
+	c.Converge()
+	c.Expect(pb.Code_CODE_TRIMMED, East, pageAfter(page))
+}
