@@ -37,6 +37,9 @@ sketch that we began from, and *the peak* is [benchmarks/workloads/peak.json](..
 - [The owner works changes out](decisions/the-owner-works-changes-out.md): adds and merges on a document's text, conflicts by field, and an order from both coasts
 - [One write, one fate](decisions/one-write-one-fate.md): replays and discards across successive takeovers, and a stranded write that came back
 - [Safe writes](decisions/safe-writes.md): one rule for the feed, for callers, and for creations and quotas
+- [Numbers](decisions/numbers.md): why a sequence gives no number twice, with nothing to do at a takeover, and where that ends
+- [Latest and snapshot reads](decisions/latest-and-snapshot-reads.md): three checks at the owner, and a moment in the cursor
+- [Keys are text](decisions/keys-are-text.md): the seven places in which a key had been taken for plain, and one table of requests
 - [The change feed](decisions/the-change-feed.md): a cursor of two offsets a shard, and resets that wait for the logs
 - [The ledger says what will happen](decisions/the-ledger-says-what-will-happen.md): a conflict comes from a rehearsal, and force passes no condition of an add
 - [No add rests on an override](decisions/no-add-rests-on-an-override.md)
