@@ -120,6 +120,11 @@ export interface components {
              * @description Its index in the commit.
              */
             op: number;
+            /**
+             * @description Absent only while a node of 0.3.0 runs.
+             * @enum {string}
+             */
+            reason?: "etag" | "if" | "min" | "max" | "missing" | "type" | "overflow" | "unique";
         } & {
             [key: string]: unknown;
         };
@@ -329,12 +334,18 @@ export interface components {
              * @enum {string}
              */
             if_none_match?: "*";
-            /** @example order-1 */
+            /**
+             * @description At most 256 bytes of UTF-8, with no control character.
+             * @example order-1
+             */
             put: string;
             /** @description Any JSON document. */
             value: unknown;
         } | {
-            /** @example cart-1 */
+            /**
+             * @description At most 256 bytes of UTF-8, with no control character.
+             * @example cart-1
+             */
             delete: string;
             /** @description Only if the record holds each value at its JSON Pointer. */
             if?: {
@@ -348,7 +359,10 @@ export interface components {
              */
             if_none_match?: "*";
         } | {
-            /** @example stock-1 */
+            /**
+             * @description At most 256 bytes of UTF-8, with no control character.
+             * @example stock-1
+             */
             add: string;
             /**
              * Format: int64
@@ -390,12 +404,18 @@ export interface components {
              * @enum {string}
              */
             if_none_match?: "*";
-            /** @example order-1 */
+            /**
+             * @description At most 256 bytes of UTF-8, with no control character.
+             * @example order-1
+             */
             merge: string;
             /** @description A JSON Merge Patch (RFC 7396). */
             value: unknown;
         } | {
-            /** @example buyer-1 */
+            /**
+             * @description At most 256 bytes of UTF-8, with no control character.
+             * @example buyer-1
+             */
             check: string;
             /** @description Only if the record holds each value at its JSON Pointer. */
             if?: {
@@ -408,6 +428,46 @@ export interface components {
              * @enum {string}
              */
             if_none_match?: "*";
+        } | {
+            /** @description Only if the record holds each value at its JSON Pointer. */
+            if?: {
+                [key: string]: unknown;
+            };
+            /** @description As the header If-Match. */
+            if_match?: string;
+            /**
+             * @description As the header If-None-Match.
+             * @enum {string}
+             */
+            if_none_match?: "*";
+            /**
+             * @description At most 256 bytes of UTF-8, with no control character.
+             * @example order-1
+             */
+            into: string;
+            /**
+             * @description At most 256 bytes of UTF-8, with no control character.
+             * @example order-no
+             */
+            next: string;
+            /**
+             * Format: int64
+             * @description Only in the ledger: the number that the write was given, which its replay keeps.
+             */
+            readonly number?: number;
+            /** @description A JSON Pointer (RFC 6901) to the member that is set to the number. */
+            path: string;
+        } | {
+            /**
+             * @description At most 256 bytes of UTF-8, with no control character.
+             * @example order-no
+             */
+            next: string;
+            /**
+             * Format: int64
+             * @description Only in the ledger: the number that the write was given, which its replay keeps.
+             */
+            readonly number?: number;
         };
         OpResult: {
             /** Format: int64 */

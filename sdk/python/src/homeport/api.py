@@ -89,6 +89,10 @@ class FailedOp(TypedDict):
     """
     Its index in the commit.
     """
+    reason: NotRequired[Literal["etag", "if", "min", "max", "missing", "type", "overflow", "unique"]]
+    """
+    Absent only while a node of 0.3.0 runs.
+    """
 
 
 Failover = TypedDict(
@@ -267,7 +271,32 @@ CheckOp = TypedDict(
 )
 
 
-Op: TypeAlias = PutOp | DeleteOp | AddOp | MergeOp | CheckOp
+NextIntoOp = TypedDict(
+    "NextIntoOp",
+    {
+        "if": NotRequired[dict[str, Any]],
+        "if_match": NotRequired[str],
+        "if_none_match": NotRequired[Literal["*"]],
+        "into": str,
+        "next": str,
+        "number": NotRequired[int],
+        "path": str,
+    },
+)
+
+
+class NextOp(TypedDict):
+    next: str
+    """
+    At most 256 bytes of UTF-8, with no control character.
+    """
+    number: NotRequired[int]
+    """
+    Only in the ledger: the number that the write was given, which its replay keeps.
+    """
+
+
+Op: TypeAlias = PutOp | DeleteOp | AddOp | MergeOp | CheckOp | NextIntoOp | NextOp
 
 
 class OpResult(TypedDict):
@@ -346,6 +375,9 @@ class Problem(TypedDict):
 
 
 Key: TypeAlias = str
+"""
+At most 256 bytes of UTF-8, with no control character.
+"""
 
 
 class Reads(TypedDict):
