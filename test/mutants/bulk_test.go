@@ -109,7 +109,7 @@ var bulkMutants = []mutant{
 	},
 	{
 		"leave out the record at the cursor of a list in reverse",
-		[]edit{{"shard/reads/records.go", `q.Cursor+"\x00"`, "q.Cursor"}},
+		[]edit{{"shard/reads/records.go", `cursor.Key+"\x00"`, "cursor.Key"}},
 		catcher{"test/stories/requests", "TestEveryRangeIsListedInBothDirections"},
 	},
 }

@@ -65,7 +65,7 @@ var editMutants = []mutant{
 	},
 	{
 		"replay a merge over a later add",
-		[]edit{{"shard/rules/ledger_marks.go", "if op.Merge {", "if false {"}},
+		[]edit{{"shard/rules/ledger_marks.go", "if op.Sets() {", "if false {"}},
 		editConflicts,
 	},
 	{
