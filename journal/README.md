@@ -734,6 +734,7 @@ what that cost, which test shows it and who found it.
 - [1317. Streams of the feed blocked their channel](bugs/1317-streams-blocked-their-channel.md)
 - [1335. Large sectors stopped every start](bugs/1335-large-sectors-stopped-every-start.md)
 - [1480. An item's conflict differs between the regions while a key expires](bugs/1480-a-conflict-differs-while-a-key-expires.md)
+- [1760. Each credential cost all the others](bugs/1760-each-credential-cost-all-the-others.md)
 - [1560. Lag left out what former machines wrote](bugs/1560-lag-left-out-what-former-machines-wrote.md)
 - [1561. Every start raised `link_down`](bugs/1561-every-start-raised-link-down.md)
 - [1562. A stall just after the founding needs `recover`](bugs/1562-a-stall-just-after-the-founding-needs-recover.md)

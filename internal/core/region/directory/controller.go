@@ -18,6 +18,8 @@ type controller struct {
 	barring  bool            // a barrier is under way
 	hailing  cooldown
 	warning  cooldown
+	// secrets are those of the committed credentials, as of the last put.
+	secrets *secrets
 	// reseatHeld says that the last round of moves left the directory where it is, for the sake of the lease.
 	reseatHeld bool
 	// cramped has the nodes on which that round found no room.

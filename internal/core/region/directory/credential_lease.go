@@ -90,12 +90,13 @@ func (s *Service) Credential(secretHash [32]byte) (_ *credential, trusted bool) 
 	// so they are loaded in the opposite order.
 	ranAt := machine.Instant(s.ranAt.Load())
 	until := machine.Instant(s.credentialLeaseUntil.Load())
-	return s.view.Load().credentials[secretHash], s.m.Now() < min(until, ranAt.Add(frozenAfter))
+	valid, _ := s.view.Load().secrets.find(secretHash)
+	return valid, s.m.Now() < min(until, ranAt.Add(frozenAfter))
 }
 
 // Revoked reports whether the node knows that the secret with this hash has ended. Safe from any goroutine.
 func (s *Service) Revoked(secretHash [32]byte) bool {
-	valid, listed := s.view.Load().credentials[secretHash]
+	valid, listed := s.view.Load().secrets.find(secretHash)
 	return listed && valid == nil
 }
 
@@ -258,7 +259,7 @@ func (st *controller) spread(name string, done func(provisional bool, err error)
 	now := st.m.Now()
 	st.grantor.spreading = append(st.grantor.spreading, spreading{
 		version: st.clusterMap().Version, expires: now.Add(withDrift(credentialLeaseLength(len(st.roll())))),
-		name: name, entries: entriesOf(st.clusterMap().Credentials, name),
+		name: name, entries: slices.Clone(entriesOf(st.clusterMap().Credentials, name)),
 		remoteBy: min(now.Add(pullGap), st.link.heard.Add(2*pullGap)), done: done,
 	})
 	st.finishSpreading()
@@ -295,10 +296,6 @@ func (st *controller) finishSpreading() {
 func agrees(theirs, entries []*credential) bool {
 	honoured := func(c *credential) bool { return !c.Revoked }
 	return len(newer(theirs, entries)) == 0 && !slices.ContainsFunc(newer(entries, effective(theirs)), honoured)
-}
-
-func entriesOf(list []*credential, name string) []*credential {
-	return slices.DeleteFunc(slices.Clone(list), func(c *credential) bool { return c.Name != name })
 }
 
 // credentialLeaseEndsBefore returns when the last credential lease runs out among the nodes that have not reported a

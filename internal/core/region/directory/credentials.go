@@ -30,19 +30,25 @@ func precedence(a, b *credential) int {
 
 // newer returns the entries of theirs that ours lacks, or that prevail.
 func newer(ours, theirs []*credential) []*credential {
-	changed, _ := compare(ours, theirs, byNameAndHash, func(a, b *credential) bool { return precedence(a, b) >= 0 })
-	return changed
+	prevails := func(a, b *credential) bool { return precedence(a, b) >= 0 }
+	if len(theirs) > len(ours)/32 {
+		changed, _ := compare(ours, theirs, byNameAndHash, prevails)
+		return changed
+	}
+	return slices.DeleteFunc(slices.Clone(theirs), func(c *credential) bool {
+		at, known := slices.BinarySearchFunc(ours, c, byNameAndHash)
+		return known && prevails(ours[at], c)
+	})
 }
 
-// mergeCredentials takes in what the other region has put and revoked.
+// mergeCredentials takes in what the other region has put and revoked. The list of one controller only grows, so an entry
+// that it has once had needs no second look.
 func (st *controller) mergeCredentials() *clusterMap {
 	l, ours, theirs := &st.link, st.clusterMap().Credentials, st.remote.clusterMap.Credentials
-	if identical(l.into, ours) && identical(l.merged, theirs) {
-		return nil
-	}
-	change := &clusterMap{Credentials: newer(ours, theirs)}
+	unseen, _ := replaced(l.merged, theirs)
+	change := &clusterMap{Credentials: newer(ours, unseen)}
 	if isEmpty(change) {
-		l.into, l.merged = ours, theirs
+		l.merged = theirs
 	}
 	return change
 }
@@ -76,18 +82,14 @@ func effective(list []*credential) (entries []*credential) {
 	return entries
 }
 
-// validCredentials has nil for each secret that is revoked.
-func validCredentials(list []*credential) map[[sha256.Size]byte]*credential {
-	valid, entries := map[[sha256.Size]byte]*credential{}, effective(list)
-	for _, c := range entries {
-		valid[[sha256.Size]byte(c.SecretHash)] = c
+// entriesOf returns the part of a list that has one name.
+func entriesOf(list []*credential, name string) []*credential {
+	first, _ := slices.BinarySearchFunc(list, name, func(c *credential, name string) int { return cmp.Compare(c.Name, name) })
+	end := first
+	for end < len(list) && list[end].Name == name {
+		end++
 	}
-	for _, c := range entries {
-		if c.Revoked {
-			valid[[sha256.Size]byte(c.SecretHash)] = nil
-		}
-	}
-	return valid
+	return list[first:end:end]
 }
 
 // putCredential adds a credential. If its name is in use this is a rotation: the old secret is revoked.
@@ -105,7 +107,8 @@ func (st *controller) putCredential(c *credential) (*clusterMap, error) {
 	put.TenantFirstHome, put.TenantCreation = c.TenantFirstHome, c.TenantCreation
 	put.TenantFirstEpoch = c.TenantFirstEpoch
 	change := &clusterMap{Credentials: []*credential{put}}
-	valid := newestSecrets(list)[c.Name]
+	named := entriesOf(list, c.Name)
+	valid := newestSecrets(named)[c.Name]
 	if c.Tenant != "" && valid.GetTenant() == c.Tenant &&
 		(valid.TenantCreation != c.TenantCreation ||
 			valid.TenantFirstEpoch != 0 && valid.TenantFirstEpoch != c.TenantFirstEpoch ||
@@ -113,20 +116,22 @@ func (st *controller) putCredential(c *credential) (*clusterMap, error) {
 		return nil, pb.Errorf(pb.Code_CODE_CONFLICT, "%s was made for an earlier tenant named %q, and this one may be somebody else's: "+
 			"if it is the same client's, make a credential of another name", c.Name, c.Tenant)
 	}
-	for _, old := range list {
-		sameName, sameSecret := old.Name == c.Name, bytes.Equal(old.SecretHash, c.SecretHash)
-		if sameName {
-			// A new secret must outrank every one known here, even if the other region's calendar is ahead.
-			put.CreatedUnixMs = max(put.CreatedUnixMs, old.CreatedUnixMs+1)
-		}
-		switch {
-		case sameName && len(old.SecretHash) == 0:
+	usedBefore := pb.Errorf(pb.Code_CODE_CONFLICT, "that secret has been used before: make a new one")
+	st.secrets = cmp.Or(st.secrets, st.view.Load().secrets).following(list)
+	if slices.ContainsFunc(st.secrets.withHash([sha256.Size]byte(c.SecretHash)), func(o *credential) bool { return o.Name != c.Name }) {
+		return nil, usedBefore
+	}
+	for _, old := range named {
+		// A new secret must outrank every one known here, even if the other region's calendar is ahead.
+		put.CreatedUnixMs = max(put.CreatedUnixMs, old.CreatedUnixMs+1)
+		switch sameSecret := bytes.Equal(old.SecretHash, c.SecretHash); {
+		case len(old.SecretHash) == 0:
 			return nil, pb.Errorf(pb.Code_CODE_CONFLICT, "the name %s was revoked for good: choose another", c.Name)
 		case sameSecret && old == valid && old.Role == c.Role && old.Tenant == c.Tenant:
 			change.Credentials = change.Credentials[1:] // A repeat.
 		case sameSecret:
-			return nil, pb.Errorf(pb.Code_CODE_CONFLICT, "that secret has been used before: make a new one")
-		case sameName && !old.Revoked:
+			return nil, usedBefore
+		case !old.Revoked:
 			old = old.CloneVT()
 			old.Revoked = true
 			change.Credentials = append(change.Credentials, old)
@@ -136,16 +141,16 @@ func (st *controller) putCredential(c *credential) (*clusterMap, error) {
 }
 
 func (st *controller) revokeCredential(name string) (*clusterMap, error) {
-	if !slices.ContainsFunc(st.clusterMap().Credentials, func(c *credential) bool { return c.Name == name }) {
+	if len(entriesOf(st.clusterMap().Credentials, name)) == 0 {
 		return nil, pb.Errorf(pb.Code_CODE_NOT_FOUND, "this region knows no credential named %s", name)
 	}
 	return &clusterMap{Credentials: []*credential{{Name: name, Revoked: true}}}, nil
 }
 
 // listCredentials leaves out the hashes, and the secrets that a rotation replaced.
-func (st *controller) listCredentials() *pb.ListCredentialsResponse {
+func listCredentials(all []*credential) *pb.ListCredentialsResponse {
 	list := &pb.ListCredentialsResponse{}
-	entries := effective(st.clusterMap().Credentials)
+	entries := effective(all)
 	slices.SortStableFunc(entries, func(a, b *credential) int { return cmp.Or(cmp.Compare(a.Name, b.Name), liveFirst(a, b)) })
 	for i, c := range entries {
 		if !c.Revoked || i == 0 || entries[i-1].Name != c.Name {

@@ -30,7 +30,7 @@ type link struct {
 	reader  machine.Peer // who pulled last
 	edition uint64       // that the reader has
 
-	merged, into []*credential // the lists that mergeCredentials last found nothing between
+	merged []*credential // the other region's list, when mergeCredentials last found nothing new in it
 }
 
 func (st *controller) pullRemote(now machine.Instant) {

@@ -25,6 +25,10 @@ func compare[T any](list, next []*T, order func(a, b *T) int, same func(a, b *T)
 		return nil, nil
 	}
 	for _, e := range next {
+		if len(list) > 0 && list[0] == e {
+			list = list[1:]
+			continue
+		}
 		for len(list) > 0 && order(list[0], e) < 0 {
 			gone, list = append(gone, list[0]), list[1:]
 		}

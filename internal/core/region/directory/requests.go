@@ -20,7 +20,8 @@ func (s *Service) Do(actor string, r *pb.Request, reply func(*pb.Response)) {
 	case *pb.Request_ListNodes:
 		reply(&pb.Response{Body: &pb.Response_ListNodes{ListNodes: st.listNodes()}})
 	case *pb.Request_ListCredentials:
-		reply(&pb.Response{Body: &pb.Response_ListCredentials{ListCredentials: st.listCredentials()}})
+		all, listed := st.clusterMap().Credentials, &pb.Response_ListCredentials{}
+		s.m.Compute(func() { listed.ListCredentials = listCredentials(all) }, func() { reply(&pb.Response{Body: listed}) })
 	case *pb.Request_ListAudit:
 		var page *pb.ListAuditResponse
 		var err error

@@ -4,14 +4,13 @@ import (
 	"slices"
 
 	"tidewell.dev/homeport/internal/core/raft/replica"
-	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
 // view is what other goroutines may read.
 type view struct {
 	nearMap, remoteMap *clusterMap
 	near, remote       *Topology
-	credentials        map[[32]byte]*pb.Credential
+	secrets            *secrets
 	levels             levels
 }
 
@@ -58,9 +57,7 @@ func (s *Service) refreshView() bool {
 		if a := newTopology(s.near.clusterMap, site, s.config.Shards); a != nil {
 			v.near = a
 		}
-		if !identical(v.nearMap.Credentials, s.near.clusterMap.Credentials) {
-			v.credentials = validCredentials(s.near.clusterMap.Credentials)
-		}
+		v.secrets = v.secrets.following(s.near.clusterMap.Credentials)
 	}
 	if v.remoteMap != s.remote.clusterMap {
 		if a := newTopology(s.remote.clusterMap, s.remoteSite(), s.config.Shards); a != nil {
