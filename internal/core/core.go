@@ -53,6 +53,7 @@ type Config struct {
 	VouchAfter  time.Duration
 
 	TenantCacheBytes, HandoverBytes int
+	MoreHotBytes                    int64
 
 	Founders, Remote []string
 	Zone, GRPC, HTTP string
@@ -139,7 +140,7 @@ func Start(m machine.Machine, c Config) (*Core, error) {
 	host, err := replica.Open(m, replica.Config{
 		FS: c.FS, Dir: c.Dir, Cluster: c.Cluster, Shards: c.Shards, MemoryBytes: c.MemoryBytes, JobBytes: c.HandoverBytes,
 		Resolve: d.Resolve, Handicap: handicap, Watermark: c.Watermark, VouchAfter: c.VouchAfter, NewJob: c.NewJob,
-		NewestLevel: c.NewestLevel, AtLevel: c.AtLevel, NeedsSteadyLead: r.NeedsSteadyLead,
+		MoreHotBytes: c.MoreHotBytes, NewestLevel: c.NewestLevel, AtLevel: c.AtLevel, NeedsSteadyLead: r.NeedsSteadyLead,
 		RemoteReplicas: link.RemoteReplicas, Recall: rebuild.Recall, Unsent: link.Unsent,
 		Rebuild: rebuild.FromProposals, Scavenge: rebuild.Scavenge, Splice: rebuild.Splice, Adjoins: rebuild.Adjoins,
 		Labelled: salvage.NeedsLabel, ContentBytes: shard.DocumentBytes,

@@ -53,7 +53,7 @@ var rows = [][]string{
 	{"core/shard/ownership", "core/storage", "core/region/placement", "machine", "codec", "frames", "limits", "system/quiet", "system/shm", "system/threads"},
 	{"alarm", "core/storage/engine", "proto", "rawjson", "release", "system/userfile", "system/logqueue", "system/usage"},
 	{"core/storage/durable", "system/osfs", "system/cores", "system/aio"},
-	{"vfs", "selfcheck"},
+	{"vfs", "selfcheck", "system/cpucache"},
 }
 
 // inCore reports whether a part runs on a machine.Machine and knows no other world, so that a

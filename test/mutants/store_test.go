@@ -74,39 +74,41 @@ var storeMutants = []mutant{
 		[]edit{{"storage/segments/space.go", "return v.readers.Load() == 0 }", "return true }"}},
 		storeFaults,
 	},
-	{
-		"store: let a snapshot share an era with the keys that it replaces",
-		[]edit{{"storage/segments/cachedvalues.go", "uint64(v.space.forgettings.Load())<<32 | uint64(v.eras[sectionSlot(key)])",
-			"max(uint64(v.space.forgettings.Load())<<32, uint64(v.eras[sectionSlot(key)]))"}},
-		cachedValues,
-	},
-	{
-		"store: leave an overwritten value in the cache",
-		[]edit{{"storage/segments/cachedvalues.go", "if pairs != nil {", "if false {"}},
-		cachedValues,
-	},
-	{
-		"store: leave a dropped range in the cache",
-		[]edit{{"storage/segments/save.go", "c.next.beginEra(dropped)", "_ = dropped"}},
-		cachedValues,
-	},
-	{
-		"store: let an old version add to the cache",
-		[]edit{{"storage/valuecache/valuecache.go", "if current.Load() {", "if true {"}},
-		cachedValues,
-	},
-	{
-		"store: prefetch a value without checking it",
-		[]edit{{"storage/segments/prefetch.go", " && w.at.holds(value)", ""}},
-		catcher{"internal/core/storage/segments", "TestAPrefetchLeavesDamageForTheReadToMeet"},
-	},
-	{
-		"store: let the cache hide damage for good",
-		[]edit{{"storage/segments/cachedvalues.go", "st.checks.Store(checksAtATime)", "_ = checksAtATime"}},
-		catcher{"internal/core/storage/segments", "TestTheCacheDoesNotHideDamageFromItsChecks"},
-	},
+	oneEdit("store: leave an overwritten value in the hot table",
+		"storage/cached.go", "for _, k := range c.setKeys {", "for _, k := range c.setKeys[:0] {", staleValues),
+	oneEdit("store: leave a dropped range in the hot table", "storage/cached.go", "\t\ts.endEras(r)", "\t\t_ = r", staleValues),
+	oneEdit("store: leave what was rewound in the hot table", "storage/damage.go", "\ts.forgetCached()\n", "", staleValues),
+	oneEdit("store: leave what was replaced in the hot table",
+		"storage/save.go", "\t}\n\ts.forgetCached()\n}", "\t}\n}", staleValues),
+	oneEdit("store: let two spaces of one ID share an era",
+		"storage/cached.go", "era.Store(s.store.lastEra.Add(1))", "era.Store(1)", staleValues),
+	oneEdit("store: let a slow read add an overwritten value",
+		"storage/cached.go", " && s.open().lastCommitted(key) <= since.last()", "", overtakenRead),
+	oneEdit("store: let a slow read add a value across a checkpoint",
+		"storage/cached.go", "now.count() == since.count() && ", "", overtakenRead),
+	oneEdit("store: let a slow read add a dropped value",
+		"storage/cached.go", "s.revise(len(c.dropped) == 0)", "s.revise(true)", overtakenRead),
+	oneEdit("store: show a scan a value from after its moment",
+		"storage/cached.go", "if to == nil || !s.unchanged(key, at) {", "if to == nil {",
+		catcher{"internal/core/storage", "TestAScanShowsNoValueThatWasCachedSinceItBegan"}),
+	oneEdit("store: stage a value that a memtable has overwritten",
+		"storage/prefetch.go", "if !decided && from.Latest()", "if (decided || !decided) && from.Latest()", overtakenPrefetch),
+	oneEdit("store: stage a value that a checkpoint has overwritten",
+		"storage/prefetch.go", " && from.Latest()", "", overtakenPrefetch),
+	oneEdit("store: prefetch a value without checking it", "storage/segments/prefetch.go", " && w.at.holds(value)", "",
+		catcher{"internal/core/storage", "TestAPrefetchLeavesDamageForTheReadToMeet"}),
+	oneEdit("store: let the hot table hide damage for good",
+		"storage/cached.go", "s.checks.Store(checksAtATime)", "_ = checksAtATime",
+		catcher{"internal/core/storage", "TestMemoryDoesNotHideDamageFromItsChecks"}),
+	oneEdit("store: let the hot table hide a value that is known to be damaged",
+		"storage/segments/damage.go", "if s.damage.values[string(key)] == nil {", "if false {",
+		catcher{"internal/core/storage", "TestMemoryDoesNotHideFurtherDamageFromItsChecks"}),
 }
 
-var cachedValues = catcher{"internal/core/storage/segments", "TestNoChangeLeavesAnOldValueInTheCache"}
+var (
+	staleValues       = catcher{"internal/core/storage", "TestNoChangeLeavesAnOldValueInMemory"}
+	overtakenRead     = catcher{"internal/core/storage", "TestAReadThatIsOvertakenBringsNothingBack"}
+	overtakenPrefetch = catcher{"internal/core/storage", "TestAPrefetchThatIsOvertakenBringsNothingBack"}
+)
 
 func init() { mutants = append(mutants, storeMutants...) }

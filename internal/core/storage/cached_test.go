@@ -107,8 +107,12 @@ func (s *shop) spoil(n int) {
 
 func (s *shop) meetsDamage(n int) {
 	s.Helper()
-	if _, err := s.space.Get(record(n)); !errors.Is(err, engine.ErrDamaged) {
-		s.Fatalf("the read of record %d ended with %v", n, err)
+	for _, from := range []Reader{&unpacker{space: s.space}, s.space} {
+		_, err := from.Get(record(n))
+		scanErr := from.Scan(record(n), record(n+1), func(_, _ []byte) bool { return true })
+		if !errors.Is(err, engine.ErrDamaged) || !errors.Is(scanErr, engine.ErrDamaged) {
+			s.Fatalf("the read of record %d ended with %v, and a scan of it with %v", n, err, scanErr)
+		}
 	}
 }
 
@@ -123,6 +127,75 @@ func TestHotRecordsStayInMemoryThroughWritesAndCheckpoints(t *testing.T) {
 	if s.disk.reads > 0 {
 		t.Fatalf("files were read %d times", s.disk.reads)
 	}
+}
+
+func TestAHotRecordIsUnpackedOnceForEachWrite(t *testing.T) {
+	const hot = 20
+	s := newShop(t, 500)
+	reader := &unpacker{space: s.space}
+	s.readOften(reader, s.model, hot)
+	s.write(hot / 2)
+	s.readOften(reader, s.model, hot)
+	s.save()
+	s.readOften(reader, s.model, hot)
+	if reader.unpacked != hot+hot/2 {
+		t.Fatalf("records were unpacked %d times", reader.unpacked)
+	}
+}
+
+// overtaken is an Unpacker during whose work the space changes.
+type overtaken struct {
+	unpacker
+	change func()
+}
+
+func (o *overtaken) Unpack(to, stored []byte, mostBytes int) []byte {
+	o.change()
+	return o.unpacker.Unpack(to, stored, mostBytes)
+}
+
+func TestAReadThatIsOvertakenBringsNothingBack(t *testing.T) {
+	for name, change := range map[string]func(*shop){
+		"by a commit":     func(s *shop) { s.write(1) },
+		"by a checkpoint": func(s *shop) { s.write(1); s.save(); s.space.Batch().Commit() },
+		"by a drop":       func(s *shop) { s.drop(everything) },
+		"by a rewind":     func(s *shop) { s.space.Rewind(); s.model = newShop(s.T, 5).model },
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newShop(t, 5)
+			s.write(1)
+			_, err := new(Unpacking).Get(s.space, record(0), &overtaken{change: func() { change(s) }})
+			must(t, err)
+			s.readOften(s.space, s.model, 5)
+		})
+	}
+}
+
+func TestAScanShowsNoValueThatWasCachedSinceItBegan(t *testing.T) {
+	const records = 20
+	for _, unpacks := range []bool{false, true} {
+		s := newShop(t, records)
+		var from Reader = s.space
+		if unpacks {
+			from = &unpacker{space: s.space}
+		}
+		then := maps.Clone(s.model)
+		must(t, from.Scan(record(0), record(records), func(key, value []byte) bool {
+			if string(value) != then[string(key)] {
+				t.Fatalf("%s is shown as %.6s, and was %.6s", key, value, then[string(key)])
+			}
+			s.write(records)
+			s.readOften(s.space, s.model, records)
+			return true
+		}))
+	}
+}
+
+func TestAScanMeetsNoDamageBeyondWhereItStops(t *testing.T) {
+	s := newShop(t, 100)
+	s.spoil(2)
+	from := &unpacker{space: s.space}
+	must(t, from.Scan(record(0), record(100), func(key, _ []byte) bool { return bytes.Equal(key, record(0)) }))
 }
 
 // A snapshot from before the change goes on reading, and must neither see the new values nor bring the old ones back.
@@ -179,7 +252,20 @@ func TestMemoryDoesNotHideDamageFromItsChecks(t *testing.T) {
 	s := newShop(t, 100)
 	s.readOften(s.space, s.model, 2)
 	s.spoil(0)
-	s.space.store.Engine().CheckSomeHits()
+	s.space.store.CheckSomeHits()
+	for range 1000 {
+		s.meetsDamage(0)
+	}
+}
+
+// The second value lies in a segment that is already known to have failed.
+func TestMemoryDoesNotHideFurtherDamageFromItsChecks(t *testing.T) {
+	s := newShop(t, 100)
+	s.spoil(90)
+	s.meetsDamage(90)
+	s.readOften(s.space, s.model, 2)
+	s.spoil(0)
+	s.space.store.CheckSomeHits()
 	for range 1000 {
 		s.meetsDamage(0)
 	}

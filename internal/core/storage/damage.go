@@ -56,12 +56,12 @@ func (s *Space) Versions(key []byte) iter.Seq[[]byte] {
 
 // Rewind drops all that was written since the last Seal, committed or not. It is the writer's to call.
 func (s *Space) Rewind() {
-	s.saved.ForgetCached()
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.uncount(s.open())
 	s.follow(0)
 	s.memtables = slices.Delete(s.memtables, len(s.memtables)-2, len(s.memtables)-1)
+	s.forgetCached()
 }
 
 // ScanPastDamage is Scan, except that a damaged value does not end it: that is visited as its damage, with no value.

@@ -67,8 +67,19 @@ func (l *memtable) get(key []byte, at *extent) (value []byte, decided bool) {
 	return nil, at.dropped.around(key) != nil
 }
 
-// set deletes the key if the value is nil.
-func (l *memtable) set(key, value []byte) {
+// lastCommitted returns the ref of a key's committed value, or zero.
+func (l *memtable) lastCommitted(key []byte) (v ref) {
+	if k, _ := l.find(key); k != 0 {
+		v = l.keys.link(k)
+	}
+	for v > l.committed.last {
+		v = l.values.link(v)
+	}
+	return v
+}
+
+// set deletes the key if the value is nil. It returns the key's ref.
+func (l *memtable) set(key, value []byte) ref {
 	k, hash := l.find(key)
 	if k == 0 {
 		k = l.keys.add(0, key)
@@ -78,6 +89,7 @@ func (l *memtable) set(key, value []byte) {
 		l.written.extra += max(0, segments.MostSavedBytes(len(key), len(value))-indexBytes-2*itemHeader-len(key)-len(value))
 	}
 	l.supersede(k, value)
+	return k
 }
 
 func (l *memtable) supersede(k ref, value []byte) {
@@ -87,13 +99,16 @@ func (l *memtable) supersede(k ref, value []byte) {
 }
 
 // deleteRange deletes the memtable's own keys one by one, so that ranges need no order among the values.
-func (l *memtable) deleteRange(start, end []byte) {
+// It returns a copy of the range.
+func (l *memtable) deleteRange(start, end []byte) engine.Range {
 	orders, _ := l.ordersOf(engine.SectionOf(start), engine.SectionOf(end))
 	for _, o := range orders {
 		for c := o.within(&l.keys, forward, engine.Range{Start: start, End: end}); c.key() != nil; {
 			l.supersede(c.take(), nil)
 		}
 	}
-	l.written.dropped = l.written.dropped.with(bytes.Clone(start), bytes.Clone(end))
+	r := engine.Range{Start: bytes.Clone(start), End: bytes.Clone(end)}
+	l.written.dropped = l.written.dropped.with(r.Start, r.End)
 	l.written.size += len(start) + len(end)
+	return r
 }

@@ -48,7 +48,7 @@ func startNode(b *testing.B) *node {
 	})
 	must(b, err)
 	b.Cleanup(func() { must(b, e.Close()) })
-	n.store = NewStore(e, 1)
+	n.store = NewStore(e, 64<<20, 1)
 	for id := range engine.SpaceID(*shards) {
 		s := &shardTraffic{TB: b, Space: n.store.Space(id), id: id, random: n.random, noise: make([]byte, 1<<10)}
 		s.around = func(checkpoint func()) { checkpoint() }

@@ -2,10 +2,12 @@ package storage
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"slices"
 
 	"tidewell.dev/homeport/internal/core/storage/engine"
+	"tidewell.dev/homeport/internal/core/storage/hot"
 	"tidewell.dev/homeport/internal/core/storage/segments"
 	"tidewell.dev/homeport/internal/selfcheck"
 )
@@ -14,6 +16,7 @@ import (
 type readView struct {
 	space     *Space
 	memtables []pinned
+	revision  revision // zero if the view has no use for the table of hot values
 }
 
 // visitor is lent each key of a scan with its value, and says whether to go on.
@@ -29,6 +32,7 @@ func pin[T any](s *Space, at progress, open func() (T, error), discard func(T)) 
 	for {
 		m := readView{space: s}
 		s.mu.Lock()
+		m.revision = s.revision()
 		for _, l := range slices.Backward(s.memtables) {
 			m.memtables = append(m.memtables, pinned{l, *at(l)})
 		}
@@ -58,19 +62,63 @@ func (s *Space) scan(at progress, way direction, start, end []byte, visit func(k
 	if bytes.Compare(start, end) >= 0 {
 		return nil
 	}
-	open := func() (*segments.Iterator, error) { return s.saved.Iterate(engine.Range{Start: start, End: end}) }
-	m, saved, err := pin(s, at, open, func(unread *segments.Iterator) { _ = unread.Close() })
+	m, saved, err := s.pinRange(at, start, end)
 	if err != nil {
 		return err
 	}
 	return errors.Join(m.merge(saved, way, start, end, visit), saved.Close())
 }
 
+func (s *Space) pinRange(at progress, start, end []byte) (readView, *segments.Iterator, error) {
+	open := func() (*segments.Iterator, error) { return s.saved.Iterate(engine.Range{Start: start, End: end}) }
+	return pin(s, at, open, func(unread *segments.Iterator) { _ = unread.Close() })
+}
+
 // merge visits the memtables' keys and the saved ones, in order.
 func (m readView) merge(saved *segments.Iterator, way direction, start, end []byte, visit visitor) error {
-	if selfcheck.On() {
-		visit = spoiling(visit)
+	visit = checked(visit)
+	values := savedValues{view: m, saved: saved}
+	var valueErr error
+	err := m.walk(saved, way, start, end, func(key, value []byte) bool {
+		if value == nil {
+			value, valueErr = values.current()
+		}
+		return valueErr == nil && visit(key, value)
+	})
+	return cmp.Or(valueErr, err)
+}
+
+// savedValues reads those of one scan. It takes the first few that would each need a read of a file from the table of
+// hot values, or offers them to it.
+type savedValues struct {
+	view    readView
+	saved   *segments.Iterator
+	lookups int
+	buffer  []byte
+}
+
+// current lends the value at the iterator.
+func (v *savedValues) current() ([]byte, error) {
+	s, key := v.view.space, v.saved.Key()
+	value, place := v.saved.Locate()
+	if value != nil {
+		return value, nil
 	}
+	if v.view.revision == 0 || v.saved.HasRead(place) || v.lookups == segments.ScannedValues {
+		return v.saved.Read(key, place)
+	}
+	v.lookups++
+	if cached := s.appendCachedAt(v.buffer[:0], key, storedForm, v.view.revision); cached != nil {
+		v.buffer = cached
+		return cached, nil
+	}
+	value, err := v.saved.Read(key, place)
+	s.offer(key, hot.Value{Stored: value}, v.view.revision)
+	return value, err
+}
+
+// walk is merge without the saved values. It visits a saved key with nil, while the iterator is at that key.
+func (m readView) walk(saved *segments.Iterator, way direction, start, end []byte, visit visitor) error {
 	// The cursors may have keys that are newer than the view. It leaves those undecided.
 	cursors := make([]cursor, 0, 2)
 	for _, p := range m.memtables {
@@ -82,8 +130,8 @@ func (m readView) merge(saved *segments.Iterator, way direction, start, end []by
 			return saved.Error()
 		}
 		if more && (changed == nil || way.before(saved.Key(), changed)) {
-			if value, err := saved.Value(); err != nil || !visit(saved.Key(), value) {
-				return err
+			if !visit(saved.Key(), nil) {
+				return nil
 			}
 			more = way.next(saved)
 			continue
@@ -97,6 +145,14 @@ func (m readView) merge(saved *segments.Iterator, way direction, start, end []by
 		}
 		changed = takeNearest(way, cursors)
 	}
+}
+
+// checked is spoiling, in a test.
+func checked(visit visitor) visitor {
+	if selfcheck.On() {
+		return spoiling(visit)
+	}
+	return visit
 }
 
 // spoiling lends visit a copy of each key and value, and writes over it afterwards. The store does that only to saved

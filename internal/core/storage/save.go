@@ -36,6 +36,8 @@ func (s *Space) Seal() {
 func (s *Space) follow(keys int) {
 	s.open().closed.Store(true)
 	s.memtables = append(s.memtables, s.store.newMemtable(keys))
+	s.cached.endBatch()
+	s.revise(false)
 }
 
 // Save returns once all that was sealed before the call is durable. It blocks.
@@ -126,7 +128,12 @@ func (s *Space) NewBuilder() *segments.Builder { return s.saved.NewBuilder() }
 func (s *Space) Replace(with *segments.Builder) error {
 	s.saving.Lock()
 	defer s.saving.Unlock()
+	s.cached.replacing.Store(true)
+	defer s.cached.replacing.Store(false)
 	if err := s.saved.Replace(with); err != nil {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		s.forgetCached() // The keys may have been swapped all the same.
 		return err
 	}
 	s.DropUnsaved()
@@ -142,4 +149,5 @@ func (s *Space) DropUnsaved() {
 	for len(s.memtables) > 1 {
 		s.dropOldest()
 	}
+	s.forgetCached()
 }

@@ -6,6 +6,7 @@ import (
 	"sync"
 
 	"tidewell.dev/homeport/internal/core/storage/engine"
+	"tidewell.dev/homeport/internal/core/storage/hot"
 	"tidewell.dev/homeport/internal/core/storage/segments"
 )
 
@@ -30,6 +31,8 @@ type Space struct {
 	memtables []*memtable // oldest first; all but the last are sealed
 	// saving is held while the saved keys are changed.
 	saving sync.Mutex
+
+	cached cachedKeys
 }
 
 // Store returns the store that the space is in.
@@ -54,30 +57,45 @@ func (s *Space) ScanBackward(start, end []byte, visit func(key, value []byte) bo
 	return s.scan(committed, backward, start, end, visit)
 }
 
-// get may find in the engine a value that was set after it looked at the memtables. That is no less true.
+// get may find beneath the memtables a value that was set after it looked at those. That is no less true.
 func (s *Space) get(at progress, key []byte) ([]byte, error) {
+	since := s.revision()
 	if value, decided := s.getUnsaved(at, key); decided {
 		return value, nil
 	}
-	return s.saved.Get(key, nil)
+	value, cached, err := s.appendSaved(nil, key)
+	if !cached {
+		s.offer(key, hot.Value{Stored: value}, since)
+	}
+	return value, err
 }
 
 // AppendGet is Get for a caller that has memory for the value. It returns nil if the key is missing.
 func (s *Space) AppendGet(to, key []byte) ([]byte, error) {
-	value, decided := s.getUnsaved(committed, key)
-	switch {
-	case !decided:
-		return s.saved.Get(key, to)
-	case value == nil:
-		return nil, nil
+	value, err := s.Get(key)
+	if value == nil {
+		return nil, err
 	}
 	return engine.Append(to, value), nil
+}
+
+// appendSaved appends the value of a key that the memtables do not decide. It returns nil if the key is missing.
+func (s *Space) appendSaved(to, key []byte) (value []byte, cached bool, err error) {
+	if value := s.appendCached(to, key, storedForm); value != nil {
+		return value, true, nil
+	}
+	value, err = s.saved.Get(key, to)
+	return value, false, err
 }
 
 // getUnsaved returns a key's value if the memtables decide it.
 func (s *Space) getUnsaved(at progress, key []byte) (value []byte, decided bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	return s.getUnsavedLocked(at, key)
+}
+
+func (s *Space) getUnsavedLocked(at progress, key []byte) (value []byte, decided bool) {
 	for _, l := range slices.Backward(s.memtables) {
 		if value, decided := l.get(key, at(l)); decided {
 			return value, true
@@ -119,7 +137,7 @@ func (b Batch) Delete(key []byte) { b.set(key, nil) }
 func (b Batch) set(key, value []byte) {
 	b.space.mu.Lock()
 	defer b.space.mu.Unlock()
-	b.space.open().set(key, value)
+	b.space.cached.setKeys = append(b.space.cached.setKeys, b.space.open().set(key, value))
 }
 
 // DeleteRange removes the keys from start up to end.
@@ -127,7 +145,7 @@ func (b Batch) DeleteRange(start, end []byte) {
 	b.space.mu.Lock()
 	defer b.space.mu.Unlock()
 	if bytes.Compare(start, end) < 0 {
-		b.space.open().deleteRange(start, end)
+		b.space.cached.dropped = append(b.space.cached.dropped, b.space.open().deleteRange(start, end))
 	}
 }
 
@@ -155,4 +173,5 @@ func (b Batch) Commit() {
 	b.space.store.unsaved.Add(int64(l.written.size - l.committed.size))
 	b.space.store.extra.Add(int64(l.written.extra - l.committed.extra))
 	l.committed = l.written
+	b.space.writeThrough()
 }

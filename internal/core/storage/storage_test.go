@@ -39,7 +39,52 @@ func openSpace(t testing.TB, fs vfs.FS) *Space {
 	e, err := segments.Open(engine.Config{FS: fs, Dir: "/data", MemoryBytes: 1 << 20, UnsavedBytes: 64 << 10, Log: slog.New(slog.DiscardHandler)})
 	must(t, err)
 	t.Cleanup(func() { must(t, e.Close()) })
-	return NewStore(e, 1).Space(id)
+	return NewStore(e, 1<<19, 1).Space(id)
+}
+
+// unpacker is a Reader that takes the way of clients' reads. To unpack a value is to put a mark before it, which the
+// reader takes off again. One in sixteen cannot be unpacked.
+type unpacker struct {
+	Unpacking
+	space    *Space
+	unpacked int
+}
+
+const unpackedMark = "unpacked:"
+
+func (u *unpacker) Unpack(to, stored []byte, mostBytes int) []byte {
+	if len(unpackedMark)+len(stored) > mostBytes || stored[len(stored)-1] == 'f' {
+		return nil
+	}
+	u.unpacked++
+	return append(append(to, unpackedMark...), stored...)
+}
+
+func (u *unpacker) Get(key []byte) ([]byte, error) {
+	value, err := u.Unpacking.Get(u.space, key, u)
+	return bytes.Clone(bytes.TrimPrefix(value, []byte(unpackedMark))), err
+}
+
+func (u *unpacker) Scan(start, end []byte, visit visitor) error {
+	return u.scan(Span{Start: start, End: end, Expected: 5}, visit)
+}
+
+func (u *unpacker) ScanBackward(start, end []byte, visit visitor) error {
+	return u.scan(Span{Start: start, End: end, Backward: true}, visit)
+}
+
+func (u *unpacker) scan(span Span, visit visitor) error {
+	return u.Unpacking.Scan(u.space, span, u, func(key, value []byte) bool {
+		return visit(key, bytes.TrimPrefix(value, []byte(unpackedMark)))
+	})
+}
+
+// eitherWay returns the space, or else a reader of it that unpacks.
+func eitherWay(s *Space) Reader {
+	if rand.IntN(2) == 0 {
+		return s
+	}
+	return &unpacker{space: s}
 }
 
 // model is what a reader should see.
@@ -47,15 +92,12 @@ type model map[string]string
 
 func (m model) check(t *testing.T, who string, r Reader, start, end []byte) {
 	t.Helper()
+	if s, ok := r.(*Space); ok {
+		m.check(t, who+" who unpacks", &unpacker{space: s}, start, end)
+	}
 	value, err := r.Get(start)
 	if want, has := m[string(start)]; err != nil || has != (value != nil) || want != string(value) {
 		t.Fatalf("%s got %q as %.20q (%v), want %.20q (%v)", who, start, value, err, want, has)
-	}
-	if s, ok := r.(*Space); ok {
-		appended, err := s.AppendGet([]byte("+"), start)
-		if err != nil || (appended == nil) != (value == nil) || value != nil && string(appended) != "+"+string(value) {
-			t.Fatalf("%s appended %q as %.20q (%v), want %.20q", who, start, appended, err, value)
-		}
 	}
 	want := slices.DeleteFunc(slices.Sorted(maps.Keys(m)), func(key string) bool { return key < string(start) || key >= string(end) })
 	var got []string
@@ -163,6 +205,12 @@ func (r *trial) step() {
 		r.snap()
 	case n < 27:
 		r.replace()
+	case n == 98:
+		r.space.Rewind()
+		r.written, r.committed = maps.Clone(r.sealed), r.sealed
+	case n == 99:
+		r.space.DropUnsaved()
+		r.written, r.committed, r.sealed = maps.Clone(r.saved), r.saved, r.saved
 	case n < 28:
 		r.saved.check(r.T, "a reader after a crash", openSpace(r, r.fs.CrashClone(memfs.Crash{})), everything.Start, everything.End)
 	default:
@@ -176,6 +224,7 @@ func TestASpaceIsAnOrderedMap(t *testing.T) {
 	for seed := range uint64(12) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			r := &trial{T: t, Rand: rand.New(rand.NewPCG(seed, 0)), fs: memfs.NewCrashable(), written: model{}}
+			r.sealed, r.saved = model{}, model{}
 			r.space = openSpace(t, r.fs)
 			r.snapshot = r.space.Snapshot()
 			defer func() { r.snapshot.Close() }()
@@ -237,7 +286,7 @@ func TestAScanSeesOneMomentWhileMemtablesAreSaved(t *testing.T) {
 	var reached atomic.Uint64
 	read := func() {
 		least, seen := reached.Load(), [][]byte{}
-		err := s.Scan(everything.Start, everything.End, func(_, value []byte) bool {
+		err := eitherWay(s).Scan(everything.Start, everything.End, func(_, value []byte) bool {
 			seen = append(seen, bytes.Clone(value))
 			return true
 		})
@@ -283,7 +332,7 @@ func TestAGetNeverGoesBackWhileMemtablesAreSaved(t *testing.T) {
 	read := func() {
 		k := rand.IntN(keys)
 		least := written[k].Load()
-		got, err := s.Get(key(k))
+		got, err := eitherWay(s).Get(key(k))
 		if dropped := begun.Load() / dropEvery * dropEvery; err != nil || got == nil && least > dropped {
 			t.Errorf("key %d of batch %d is gone (%v)", k, least, err)
 		} else if got != nil && (binary.BigEndian.Uint64(got) < least || !bytes.Equal(got[8:], value(0, k)[8:])) {

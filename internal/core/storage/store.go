@@ -4,6 +4,7 @@ import (
 	"sync/atomic"
 
 	"tidewell.dev/homeport/internal/core/storage/engine"
+	"tidewell.dev/homeport/internal/core/storage/hot"
 	"tidewell.dev/homeport/internal/core/storage/segments"
 )
 
@@ -12,18 +13,25 @@ type Store struct {
 	engine *segments.Store
 	seed   uint64
 
+	// These are for cached.go.
+	hot     *hot.Table
+	lastEra atomic.Uint32
+	checks  atomic.Int32
+
 	unsaved, saved, extra, savedExtra atomic.Int64
 }
 
-// NewStore takes an open engine that nothing else writes. The seed is random, so that nobody can
-// choose keys whose hashes collide.
-func NewStore(e *segments.Store, seed uint64) *Store {
-	return &Store{engine: e, seed: seed}
+// NewStore takes an open engine that nothing else writes, and the memory for hot values. The seed is random, so that
+// nobody can choose keys whose hashes collide.
+func NewStore(e *segments.Store, hotBytes int64, seed uint64) *Store {
+	return &Store{engine: e, seed: seed, hot: hot.New(hotBytes, seed)}
 }
 
 // Space returns a space, of which no other with this ID may be in use.
 func (s *Store) Space(id engine.SpaceID) *Space {
-	return &Space{store: s, saved: s.engine.Space(id), memtables: []*memtable{s.newMemtable(0)}}
+	space := &Space{store: s, saved: s.engine.Space(id), memtables: []*memtable{s.newMemtable(0)}}
+	space.revise(false)
+	return space
 }
 
 func (s *Store) newMemtable(keys int) *memtable {

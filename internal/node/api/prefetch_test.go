@@ -47,7 +47,7 @@ func (b prefetching) PrefetchRead(p *storage.Prefetch, _ *pb.Request) {
 
 func newPrefetching(t *testing.T, disk vfs.FS) prefetching {
 	e := must(segments.Open(engine.Config{FS: disk, Dir: "/", MemoryBytes: 1 << 20, Log: slog.Default()}))
-	space := storage.NewStore(e, 1).Space(0)
+	space := storage.NewStore(e, 1<<20, 1).Space(0)
 	space.Batch().Set(prefetchedKey, make([]byte, 100))
 	space.Batch().Commit()
 	space.Seal()

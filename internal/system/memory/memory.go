@@ -60,6 +60,13 @@ func Store(budget Bytes) Bytes {
 	return min(budget/4, (budget-programBytes-workingBytes-Callers(budget))/3)
 }
 
+// HotRecords is what the table of hot values gets beyond its part of [Store]. It keeps records unpacked, which takes
+// about four times their room. A small budget has nothing to spare.
+func HotRecords(budget Bytes) Bytes {
+	const small = 1 << 30
+	return (max(budget, small) - small) / 8
+}
+
 // Callers is the most that each of three things may hold: callers' connections, their requests and answers, and
 // the requests that other nodes pass on. These are ceilings and not shares, since a healthy node holds next to none.
 func Callers(budget Bytes) Bytes { return budget / 8 }

@@ -38,6 +38,8 @@ type Config struct {
 	NewJob func() (rest func())
 	// MemoryBytes is for the engine and for unsaved changes. The log's length is in proportion to it.
 	MemoryBytes int64
+	// MoreHotBytes is what the store's table of hot values gets beyond its part of that.
+	MoreHotBytes int64
 	// JobBytes, unless zero, is the memory for applying entries that need much of it (largejobs.go).
 	JobBytes        int
 	Resolve         func(node string) (machine.Peer, bool)

@@ -50,7 +50,7 @@ func (h *Host) StoredBytes(id GroupID) uint64 { return h.liveBytes[id.space()] }
 func (g *Group) StoredBytes() uint64 { return g.host.StoredBytes(g.id) }
 
 func (h *Host) probeDisk() {
-	h.store.Engine().CheckSomeHits()
+	h.store.CheckSomeHits()
 	p := *h.pressure.Load()
 	p.Stalled = h.Health().Hung
 	h.pressure.Store(new(p))

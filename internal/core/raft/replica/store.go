@@ -12,13 +12,17 @@ import (
 	"tidewell.dev/homeport/internal/machine"
 )
 
+// hotShare gives the table of hot values one part in so many of what the store keeps resident. The index has the rest.
+const hotShare = 3
+
 // openStore opens what holds every replica's state.
 func openStore(
 	m machine.Machine, f *folder.Folder, c Config, saved []engine.SpaceID, secret uint64, spare func() int64,
 ) (*storage.Store, error) {
 	unsaved := int64(unsavedShare(c.MemoryBytes))
+	resident := c.MemoryBytes - 2*unsaved
 	e, err := segments.Open(engine.Config{
-		FS: f.FS, Dir: f.Path(folder.Store), MemoryBytes: c.MemoryBytes - 2*unsaved, UnsavedBytes: unsaved,
+		FS: f.FS, Dir: f.Path(folder.Store), MemoryBytes: resident, HotBytes: resident / hotShare, UnsavedBytes: unsaved,
 		NewJob: c.NewJob, Wall: m.Wall, Log: m.Log(), Saved: saved, Secret: secret, Spare: spare,
 		Marks: marksReassembled, ContentBytes: c.ContentBytes,
 		Labelled: func(key []byte) bool {
@@ -29,7 +33,7 @@ func openStore(
 	if err != nil {
 		return nil, err
 	}
-	return storage.NewStore(e, m.Self().BootID), nil
+	return storage.NewStore(e, resident/hotShare+c.MoreHotBytes, m.Self().BootID), nil
 }
 
 // appliedStates finds every group that has state in the store. If one's cannot be read, it is nil, and damage says why.

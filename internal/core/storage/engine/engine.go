@@ -15,8 +15,8 @@ type Config struct {
 	FS vfs.FS
 	// Dir exists, and is the engine's alone.
 	Dir string
-	// MemoryBytes is what the engine may keep resident.
-	MemoryBytes int64
+	// MemoryBytes is what the engine may keep resident, but for HotBytes, which it leaves to the table of hot values.
+	MemoryBytes, HotBytes int64
 	// UnsavedBytes is about how much all spaces together change before one of them is saved.
 	UnsavedBytes int64
 	Log          *slog.Logger

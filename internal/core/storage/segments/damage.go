@@ -131,8 +131,10 @@ func (v *version) damaged(key []byte, at location, remains []byte, cause error) 
 	case key == nil:
 		s.damage.index = d
 	default:
+		if s.damage.values[string(key)] == nil {
+			s.ForgetCached()
+		}
 		s.damage.values[string(key)] = d
-		s.store.values.Refresh(v.cacheKey(key), nil)
 	}
 	met := *d
 	met.Remains = remains

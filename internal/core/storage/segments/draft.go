@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"iter"
 	"maps"
 	"slices"
 
@@ -24,8 +23,6 @@ type draft struct {
 	compacts bool
 	// marked says that its pages get the mark (mark.go).
 	marked bool
-	// pairs are those that a checkpoint sets.
-	pairs iter.Seq2[[]byte, []byte]
 
 	// Values live until they are overwritten, bases for some tens of checkpoints, and most deltas until the
 	// next. Kept apart, the short-lived leave segments that empty by themselves.
@@ -55,7 +52,6 @@ func newDraft(from *version, small bool, job *engine.Job) *draft {
 	d.next = &version{
 		space: s, pages: make([]page, 0, len(from.pages)+len(from.pages)/16), segments: maps.Clone(from.segments),
 	}
-	d.next.eras = from.eras
 	d.damaged = map[uint64]bool{}
 	d.marked = from.mayBeMarked()
 	if small {
@@ -135,7 +131,7 @@ func (d *draft) store(key, value []byte) payload {
 		return nil
 	case d.space.labels(key):
 		d.payload = d.storeLabelled(key, value)
-	case len(value) <= mostInlineBytes:
+	case len(value) <= MostInlineBytes:
 		d.payload = append(append(d.payload[:0], 0), value...)
 	case len(key) <= engine.SectionBytes:
 		d.payload = d.write(d.deltas, value).appendTo(d.payload[:0])

@@ -13,8 +13,8 @@ import (
 // scan of a whole table would displace what is read often.
 const cachedPages = 2
 
-// cachedValues is the like for values. It counts only those that would each take a read of a file.
-const cachedValues = 128
+// ScannedValues is the like for values, of which a scan offers only so many to the table of hot ones.
+const ScannedValues = 128
 
 // Iterator goes through a range in either direction, on one goroutine. It starts at no key. Each move
 // reports whether it has reached a key, and Next and Prev may be called only from a key.
@@ -24,7 +24,6 @@ type Iterator struct {
 	err     error
 
 	opened      int // pages
-	lookups     int // in the cache of values
 	page        int
 	base, delta block
 	keys        overlay // going forward
@@ -35,7 +34,6 @@ type Iterator struct {
 	payload  payload
 
 	baseBuffer, deltaBuffer []byte
-	valueBuffer             []byte
 	values                  windows
 }
 
@@ -49,7 +47,7 @@ func (v *version) Iterate(within engine.Range) (*Iterator, error) {
 	v.readers.Add(1)
 	it := iterators.Get().(*Iterator)
 	it.version, it.within = v, within
-	it.opened, it.lookups = 0, 0
+	it.opened = 0
 	it.page, it.err = -1, nil
 	return it, nil
 }
@@ -113,25 +111,31 @@ func (it *Iterator) settle() bool {
 func (it *Iterator) Key() []byte { return it.key }
 
 func (it *Iterator) Value() ([]byte, error) {
-	if it.payload.inline() {
-		return it.payload.value(), nil
+	value, place := it.Locate()
+	if value != nil {
+		return value, nil
 	}
-	at := it.payload.location()
-	if it.values.cover(at) || it.lookups == cachedValues {
-		return it.values.read(it.version, it.key, at, it.backward)
-	}
-	it.lookups++
-	cached := it.version.appendCached(it.valueBuffer[:0], it.key)
-	if cached != nil {
-		it.valueBuffer = cached
-		return cached, nil
-	}
-	value, err := it.values.read(it.version, it.key, at, it.backward)
-	if err == nil {
-		it.version.cacheValue(it.key, value)
-	}
-	return value, err
+	return it.Read(it.key, place)
 }
+
+// Place is where a value lies in the files. It is good for as long as its iterator is open.
+type Place struct{ at location }
+
+// Locate is the first half of Value. It returns the value if the index has that, and otherwise its place.
+func (it *Iterator) Locate() ([]byte, Place) {
+	if it.payload.inline() {
+		return it.payload.value(), Place{}
+	}
+	return nil, Place{it.payload.location()}
+}
+
+// Read is the second half, for this key or an earlier one. It lends its bytes until the next Read.
+func (it *Iterator) Read(key []byte, p Place) ([]byte, error) {
+	return it.values.read(it.version, key, p.at, it.backward)
+}
+
+// HasRead reports whether Read would need no file, since it has read the place along with another.
+func (it *Iterator) HasRead(p Place) bool { return it.values.cover(p.at) }
 
 // Error tells a move that failed from one that reached the end.
 func (it *Iterator) Error() error { return it.err }

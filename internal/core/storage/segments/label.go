@@ -35,7 +35,7 @@ const (
 func MostSavedBytes(keyBytes, valueBytes int) int {
 	const pageEntryBytes, locationBytes = 5, 16
 	labelled := keyLengthAt + keyBytes + valueBytes
-	if valueBytes <= mostInlineBytes {
+	if valueBytes <= MostInlineBytes {
 		return 2 * (pageEntryBytes + keyBytes + labelled)
 	}
 	return 2*(pageEntryBytes+keyBytes+locationBytes) + labelled
@@ -63,7 +63,7 @@ func (d *draft) storeLabelled(key, value []byte) payload {
 	b = append(b, value...)
 	binary.LittleEndian.PutUint64(b[tagBytes:], xxh3.HashSeed(b[sealedFrom:], d.space.salt()))
 	d.labelBuffer = b
-	if len(value) <= mostInlineBytes {
+	if len(value) <= MostInlineBytes {
 		return append(append(d.payload[:0], labelledInline...), b...)
 	}
 	at, sum := d.write(d.values, b), engine.ChecksumOf(value)

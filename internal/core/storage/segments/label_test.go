@@ -60,7 +60,7 @@ func TestALabelInsideAValueIsNotFound(t *testing.T) {
 }
 
 func TestALabelMovesAndDiesWithItsValue(t *testing.T) {
-	long := bytes.Repeat([]byte("x"), mostInlineBytes+1)
+	long := bytes.Repeat([]byte("x"), MostInlineBytes+1)
 	s := newLabellingSubject(t, memfs.New(), 7)
 	s.save(Edit{Pairs: map[string][]byte{"kesl1": []byte("one"), "kesl2": []byte("two"), "kesl3": long, "kesl4": long}})
 	s.save(Edit{Pairs: map[string][]byte{"kesl1": nil, "kesl3": nil}})

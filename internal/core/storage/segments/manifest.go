@@ -190,7 +190,6 @@ func (s *Space) load(names []string) (wrong []string) {
 		v.segments[number] = seg
 	}
 	s.unchecked.Store(s.lastSegment.Load())
-	v.caching.Store(true)
 	s.current.Store(v)
 	switch {
 	case first == nil && second == nil:

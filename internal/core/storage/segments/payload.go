@@ -2,9 +2,9 @@ package segments
 
 import "encoding/binary"
 
-// mostInlineBytes is the largest value that is kept in its page. Idempotency records and tenants' rows
+// MostInlineBytes is the largest value that is kept in its page. Idempotency records and tenants' rows
 // are smaller, and a location and a checksum would add half as much again to them.
-const mostInlineBytes = 64
+const MostInlineBytes = 64
 
 // payload is what the index has for a key. It is empty for a key that a delta deletes, a zero and then the value for
 // one that is inline, and otherwise the value's location. The length of its label (label.go) may follow that, and then

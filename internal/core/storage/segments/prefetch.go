@@ -16,7 +16,7 @@ const (
 	joinedBytes = 8 << 10
 )
 
-// Prefetch brings the values of many keys into the cache at once, so that the reads which follow need not wait for the
+// Prefetch brings the values of many keys into memory at once, so that the reads which follow need not wait for the
 // disk one after another. It is only a hint: no answer depends on it, and any failure is left for those reads to meet.
 //
 // It is used by one goroutine at a time. Once the keys have been added, it must be Run, whole or in its two halves.
@@ -38,9 +38,20 @@ type Prefetch struct {
 	data    []byte // of the values' reads
 }
 
+// Stage keeps a space's values in memory, from their prefetch until they are read.
+type Stage interface {
+	// Takes reports whether a key and a value of these sizes are small enough.
+	Takes(keyBytes, valueBytes int) bool
+	// Keep reports whether a read of a key that is made soon will probably find it there already.
+	Keep(key []byte) bool
+	// Put is lent what a view has for a key.
+	Put(key, value []byte, from View)
+}
+
 // lookup is of a key, which is the start, or else of the first few keys of a range.
 type lookup struct {
 	version *version
+	stage   Stage
 	engine.Range
 	count    int
 	backward bool
@@ -48,6 +59,7 @@ type lookup struct {
 
 type wantedValue struct {
 	version *version
+	stage   Stage
 	key     []byte
 	at      location
 	read    int // which has it
@@ -58,7 +70,7 @@ var prefetches = sync.Pool{New: func() any { return new(Prefetch) }}
 // NewPrefetch returns nil while reads are not waiting for the disk, since it would only add to their cost. It does not
 // block.
 func (st *Store) NewPrefetch() *Prefetch {
-	if !st.readsDisk() {
+	if !st.ReadsDisk() {
 		return nil
 	}
 	p := prefetches.Get().(*Prefetch)
@@ -66,7 +78,8 @@ func (st *Store) NewPrefetch() *Prefetch {
 	return p
 }
 
-func (st *Store) readsDisk() bool { return st.gatherer != nil && st.gatherer.Missing() }
+// ReadsDisk reports whether reads are missing the kernel's cache. It does not block.
+func (st *Store) ReadsDisk() bool { return st.gatherer != nil && st.gatherer.Missing() }
 
 // Full reports whether further keys would be ignored.
 func (p *Prefetch) Full() bool {
@@ -74,24 +87,23 @@ func (p *Prefetch) Full() bool {
 }
 
 // Add adds a key of a space.
-func (p *Prefetch) Add(s *Space, key []byte) {
+func (p *Prefetch) Add(s *Space, to Stage, key []byte) {
 	if p.Full() {
 		return
 	}
 	p.asked++
-	v := p.pin(s)
-	if !v.keepCached(key) {
-		p.lookUpOrBlock(lookup{version: v, Range: engine.Range{Start: p.copyKey(key)}})
+	if !to.Keep(key) {
+		p.lookUpOrBlock(lookup{version: p.pin(s), stage: to, Range: engine.Range{Start: p.copyKey(key)}})
 	}
 }
 
 // AddRange adds the first so many keys of a range, or the last.
-func (p *Prefetch) AddRange(s *Space, r engine.Range, count int, backward bool) {
+func (p *Prefetch) AddRange(s *Space, to Stage, r engine.Range, count int, backward bool) {
 	if !p.Full() && count > 0 {
 		r = engine.Range{Start: p.copyKey(r.Start), End: p.copyKey(r.End)}
-		count = min(count, cachedValues)
+		count = min(count, ScannedValues)
 		p.asked += count
-		p.lookUpOrBlock(lookup{p.pin(s), r, count, backward})
+		p.lookUpOrBlock(lookup{p.pin(s), to, r, count, backward})
 	}
 }
 
@@ -158,7 +170,7 @@ func (p *Prefetch) lookUp(l lookup) {
 	v := l.version
 	if l.count == 0 {
 		found, _ := v.find(l.Start)
-		p.want(v, l.Start, found)
+		p.want(l, l.Start, found)
 		return
 	}
 	it, err := v.Iterate(l.Range)
@@ -172,19 +184,19 @@ func (p *Prefetch) lookUp(l lookup) {
 	}
 	for left := l.count; left > 0 && move(it); left-- {
 		move = next
-		if !v.keepCached(it.key) {
-			p.want(v, p.copyKey(it.key), it.payload)
+		if !l.stage.Keep(it.key) {
+			p.want(l, p.copyKey(it.key), it.payload)
 		}
 	}
 }
 
-func (p *Prefetch) want(v *version, key []byte, found payload) {
+func (p *Prefetch) want(l lookup, key []byte, found payload) {
 	if !found.located() || p.bytes >= 2*mostPrefetchedBytes {
 		return
 	}
 	at := found.location()
-	if p.store.values.Takes(len(key), int(at.size)) && v.has(at.segment) {
-		p.values = append(p.values, wantedValue{version: v, key: key, at: at})
+	if l.stage.Takes(len(key), int(at.size)) && l.version.has(at.segment) {
+		p.values = append(p.values, wantedValue{version: l.version, stage: l.stage, key: key, at: at})
 		p.bytes += int(at.size)
 	}
 }
@@ -265,7 +277,7 @@ func (p *Prefetch) room(size int) []byte {
 	return p.data[len(p.data)-size:]
 }
 
-// keepRead puts what has been read in the caches.
+// keepRead puts what has been read in memory.
 func (p *Prefetch) keepRead() {
 	for i, h := range p.blocks {
 		p.admit(h, p.reads[i])
@@ -274,7 +286,7 @@ func (p *Prefetch) keepRead() {
 		r := p.reads[w.read]
 		value := r.Data[int64(w.at.offset)-r.Offset:][:w.at.size]
 		if r.Done && w.at.holds(value) {
-			w.version.stageValue(w.key, value)
+			w.stage.Put(w.key, value, View{w.version})
 		}
 	}
 	p.blocks = emptied(p.blocks)

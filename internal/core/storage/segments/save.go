@@ -37,10 +37,6 @@ func (s *Space) save(changes engine.Changes) error {
 	c := checkpoint{draft: newDraft(from, changes.Bytes < large, s.store.NewJob()), from: from, dropped: changes.Dropped}
 
 	c.wasMarked = c.marked
-	c.pairs = changes.Pairs
-	for _, dropped := range changes.Dropped {
-		c.next.beginEra(dropped)
-	}
 
 	var page int
 	var section engine.Section
@@ -54,7 +50,7 @@ func (s *Space) save(changes engine.Changes) error {
 		}
 		section = engine.SectionOf(key)
 		c.changes.add(key, c.store(key, value))
-		if len(value) > mostInlineBytes && isAmong(changes.Cold, key) {
+		if len(value) > MostInlineBytes && isAmong(changes.Cold, key) {
 			c.values.coldBytes += keyLengthAt + len(key) + len(value)
 		}
 		c.job.Step()

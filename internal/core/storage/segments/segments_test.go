@@ -77,7 +77,7 @@ func (s *subject) churn(changes, records int) {
 	edit := Edit{Pairs: map[string][]byte{}}
 	for range changes {
 		key := record(s.IntN(records))
-		if edit.Pairs[key] = s.value([]int{0, mostInlineBytes, mostInlineBytes + 1, 300, 300}[s.IntN(5)]); s.IntN(6) == 0 {
+		if edit.Pairs[key] = s.value([]int{0, MostInlineBytes, MostInlineBytes + 1, 300, 300}[s.IntN(5)]); s.IntN(6) == 0 {
 			edit.Pairs[key] = nil
 		}
 	}

@@ -35,9 +35,8 @@ type Space struct {
 	damage        damageList
 	// deletedMirrors has the open mirrors of the segments in deleted, by number.
 	deletedMirrors sync.Map
-	// These are for cachedvalues.go. A section counts as cached once it has ever had a value there.
-	lastEra, forgettings atomic.Uint32
-	cachedSections       [sectionSlots]atomic.Bool
+	// forgettings is for forget.go.
+	forgettings atomic.Uint32
 
 	// changing is held by whoever makes the next version, and guards all that follows.
 	changing sync.Mutex
@@ -72,10 +71,6 @@ func (s *Space) View() View { return View{s.pin()} }
 
 // Get implements Reader, as does Iterate.
 func (s *Space) Get(key, to []byte) ([]byte, error) {
-	cached := s.current.Load().appendCached(to, key)
-	if cached != nil {
-		return cached, nil
-	}
 	v := s.pin()
 	defer v.Close()
 	return v.Get(key, to)
@@ -151,7 +146,6 @@ func (s *Space) commit(d *draft) error {
 		return err
 	}
 	old := s.current.Swap(d.next)
-	d.next.inheritCache(old, d.pairs, d.job)
 	s.older = append(s.older, old)
 	for _, h := range d.replaced {
 		s.store.cache.forget(h)

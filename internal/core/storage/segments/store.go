@@ -15,7 +15,6 @@ import (
 
 	"tidewell.dev/homeport/internal/core/storage/durable"
 	"tidewell.dev/homeport/internal/core/storage/engine"
-	"tidewell.dev/homeport/internal/core/storage/valuecache"
 	"tidewell.dev/homeport/internal/vfs"
 )
 
@@ -38,8 +37,6 @@ type Store struct {
 	gatherer vfs.Gatherer
 
 	cache   cache
-	values  *valuecache.Cache
-	checks  atomic.Int32 // see CheckSomeHits
 	written atomic.Uint64
 	// spare is as in engine.Config, and compacted is the part of written that compactions wrote.
 	spare     func() int64
@@ -53,9 +50,6 @@ type Store struct {
 	mu     sync.Mutex
 	spaces map[engine.SpaceID]*Space
 }
-
-// valueShare gives values one part in so many of the memory. The index has the rest.
-const valueShare = 3
 
 // tuning has the sizes that are smaller on a simulated node, so that its few keys split pages and are compacted too.
 type tuning struct {
@@ -89,8 +83,7 @@ func Open(c engine.Config) (*Store, error) {
 	st.labelled, st.secret = c.Labelled, c.Secret
 	st.contentBytes = c.ContentBytes
 	st.marks, st.gatherer = c.Marks, c.FS.Gatherer()
-	st.values = valuecache.New(c.MemoryBytes/valueShare, c.Secret)
-	st.cache.room = c.MemoryBytes - c.MemoryBytes/valueShare
+	st.cache.room = c.MemoryBytes - c.HotBytes
 	st.spare = c.Spare
 	if st.spare == nil {
 		st.spare = func() int64 { return math.MaxInt64 }

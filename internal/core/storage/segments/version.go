@@ -22,9 +22,6 @@ type version struct {
 	unreadable error
 	// readers keep the version's files open.
 	readers atomic.Int64
-	// eras and caching are for cachedvalues.go.
-	eras    [sectionSlots]uint32
-	caching atomic.Bool
 }
 
 // page has the keys from its low bound up to the next page's.
@@ -39,9 +36,7 @@ type page struct {
 }
 
 func emptyVersion(s *Space) *version {
-	v := &version{space: s, pages: []page{{}}, segments: map[uint64]segment{}}
-	v.beginEra(s.id.Span())
-	return v
+	return &version{space: s, pages: []page{{}}, segments: map[uint64]segment{}}
 }
 
 func (v *version) empty() bool { return v.pages[0].base == nil && v.unreadable == nil }
@@ -120,7 +115,7 @@ func (v *version) find(key []byte) (payload, error) {
 	return nil, v.unreadable
 }
 
-// Get implements Reader. It reads the files, whatever is cached.
+// Get implements Reader.
 func (v *version) Get(key, to []byte) ([]byte, error) {
 	p, err := v.find(key)
 	switch {
@@ -135,7 +130,6 @@ func (v *version) Get(key, to []byte) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	v.cacheValue(key, value)
 	return append(to, value...), nil // It is nearly always there already.
 }
 

@@ -10,7 +10,7 @@ import (
 
 func TestWideDamageIsListedOnlyAsFastAsItIsDealtWith(t *testing.T) {
 	const values = 2 * mostAwaitingRepair
-	value := bytes.Repeat([]byte("v"), mostInlineBytes+1)
+	value := bytes.Repeat([]byte("v"), MostInlineBytes+1)
 	for _, repaired := range []bool{true, false} {
 		disk := memfs.New()
 		s := newSubject(t, 1, disk)

@@ -1,0 +1,176 @@
+package storage
+
+import (
+	"bytes"
+	"errors"
+
+	"tidewell.dev/homeport/internal/core/storage/hot"
+	"tidewell.dev/homeport/internal/core/storage/segments"
+)
+
+// Unpacker turns stored values into a form that is cheaper to use.
+type Unpacker interface {
+	// Unpack appends a form that means to its reader just what the stored one does, and depends on nothing that could
+	// change while the value does not. It returns nil if that would take more than so many bytes, or cannot be made.
+	Unpack(to, stored []byte, mostBytes int) []byte
+}
+
+// Unpacking reads committed values for clients, and has the table of hot values keep them unpacked. It may give any
+// value in either form. It lends its memory, which the next read overwrites. The zero value is ready.
+type Unpacking struct {
+	stored, unpacked []byte
+
+	// A scan finds a run of keys before it looks any of them up, so that their misses of the processor's cache overlap.
+	run      []scanned
+	runBytes []byte
+}
+
+// scanned is a key of a scan. It has its value, or else the place of that in the files.
+type scanned struct {
+	key, value []byte
+	place      segments.Place
+	hint       Hint
+}
+
+// longestRun is about as many entries as fit in the processor's first cache.
+const longestRun = 32
+
+// Hint is a lookup that is on its way. See [hot.Hint].
+type Hint = hot.Hint
+
+// WantBucket is the first step toward an unpacked read of a key. It does not block.
+func (s *Space) WantBucket(key []byte) Hint { return s.store.hot.WantBucket(key) }
+
+// Get returns a key's value, or nil.
+func (u *Unpacking) Get(s *Space, key []byte, by Unpacker) ([]byte, error) {
+	if cached := s.appendCached(u.unpacked[:0], key, unpackedForm); cached != nil {
+		u.unpacked = cached
+		return cached, nil
+	}
+	since := s.revision()
+	stored, decided := s.getUnsaved(committed, key)
+	if !decided {
+		var err error
+		stored, _, err = s.appendSaved(u.stored[:0], key)
+		if stored == nil {
+			return nil, err
+		}
+		u.stored = stored
+	}
+	return u.unpack(s, key, stored, since, by), nil
+}
+
+// unpack offers the table a value that was read at a revision or later, and returns the best form that there is.
+func (u *Unpacking) unpack(s *Space, key, stored []byte, since revision, by Unpacker) []byte {
+	if len(stored) == 0 {
+		return stored
+	}
+	unpacked := by.Unpack(u.unpacked[:0], stored, s.store.hot.MostValueBytes(len(key)))
+	s.offer(key, hot.Value{Stored: stored, Unpacked: unpacked}, since)
+	if unpacked == nil {
+		return stored
+	}
+	u.unpacked = unpacked
+	return unpacked
+}
+
+// Span is the keys that a scan goes through.
+type Span struct {
+	Start, End []byte
+	Backward   bool
+	// Expected is about how many of them the caller will take.
+	Expected int
+}
+
+// Scan visits keys as they are at one moment, until visit returns false. It must copy what it keeps.
+func (u *Unpacking) Scan(s *Space, span Span, by Unpacker, visit func(key, value []byte) bool) error {
+	if bytes.Compare(span.Start, span.End) >= 0 {
+		return nil
+	}
+	view, saved, err := s.pinRange(committed, span.Start, span.End)
+	if err != nil {
+		return err
+	}
+	way := forward
+	if span.Backward {
+		way = backward
+	}
+	scan := unpackingScan{Unpacking: u, view: view, saved: saved, by: by, visit: checked(visit), left: span.Expected}
+	u.run, u.runBytes = u.run[:0], u.runBytes[:0]
+	indexErr := view.walk(saved, way, span.Start, span.End, scan.take)
+	if !scan.ended && scan.visitRun() {
+		scan.err = indexErr // Damage beyond the key at which the caller stopped is not the caller's.
+	}
+	return errors.Join(scan.err, saved.Close())
+}
+
+// unpackingScan is one call of Scan.
+type unpackingScan struct {
+	*Unpacking
+	view  readView
+	saved *segments.Iterator
+	by    Unpacker
+	visit visitor
+
+	left    int // of the keys that are expected
+	offered int
+	ended   bool
+	err     error
+}
+
+// take adds a key to the run, and visits that if it is long enough.
+func (c *unpackingScan) take(key, value []byte) bool {
+	found := scanned{key: key, value: value, hint: c.view.space.WantBucket(key)}
+	if value == nil {
+		found.key = c.keep(key)
+		if value, found.place = c.saved.Locate(); value != nil {
+			found.value = c.keep(value)
+		}
+	}
+	c.run = append(c.run, found)
+	c.left--
+	return len(c.run) < longestRun && c.left != 0 || c.visitRun()
+}
+
+// keep copies what the iterator has lent.
+func (c *unpackingScan) keep(lent []byte) []byte {
+	c.runBytes = append(c.runBytes, lent...)
+	return c.runBytes[len(c.runBytes)-len(lent):]
+}
+
+// visitRun empties the run, and reports whether the scan goes on.
+func (c *unpackingScan) visitRun() bool {
+	for i := range c.run {
+		c.run[i].hint.WantEntry()
+	}
+	for i := 0; i < len(c.run) && !c.ended; i++ {
+		var value []byte
+		value, c.err = c.valueOf(&c.run[i])
+		c.ended = c.err != nil || !c.visit(c.run[i].key, value)
+	}
+	clear(c.run) // It points into memtables.
+	c.run, c.runBytes = c.run[:0], c.runBytes[:0]
+	return !c.ended
+}
+
+func (c *unpackingScan) valueOf(found *scanned) (value []byte, err error) {
+	s, at := c.view.space, c.view.revision
+	if cached := s.appendCachedAt(c.unpacked[:0], found.key, unpackedForm, at); cached != nil {
+		c.unpacked = cached
+		return cached, nil
+	}
+	value = found.value
+	if value == nil && !c.saved.HasRead(found.place) {
+		if value = s.appendCachedAt(c.stored[:0], found.key, storedForm, at); value != nil {
+			c.stored = value
+		}
+	}
+	if value == nil {
+		value, err = c.saved.Read(found.key, found.place)
+	}
+	if err != nil || c.offered == segments.ScannedValues {
+		return value, err
+	}
+	c.offered++
+	return c.unpack(s, found.key, value, at, c.by), nil
+}
