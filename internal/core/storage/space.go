@@ -70,15 +70,6 @@ func (s *Space) get(at progress, key []byte) ([]byte, error) {
 	return value, err
 }
 
-// AppendGet is Get for a caller that has memory for the value. It returns nil if the key is missing.
-func (s *Space) AppendGet(to, key []byte) ([]byte, error) {
-	value, err := s.Get(key)
-	if value == nil {
-		return nil, err
-	}
-	return engine.Append(to, value), nil
-}
-
 // appendSaved appends the value of a key that the memtables do not decide. It returns nil if the key is missing.
 func (s *Space) appendSaved(to, key []byte) (value []byte, cached bool, err error) {
 	if value := s.appendCached(to, key, storedForm); value != nil {

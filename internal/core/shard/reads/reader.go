@@ -6,6 +6,7 @@ import (
 	"tidewell.dev/homeport/internal/core/shard/keyspace"
 	"tidewell.dev/homeport/internal/core/shard/ownership"
 	"tidewell.dev/homeport/internal/core/shard/rules"
+	"tidewell.dev/homeport/internal/core/storage"
 	"tidewell.dev/homeport/internal/core/storage/compression"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
@@ -53,10 +54,9 @@ func (s *Replica) ReadWith(reader *Reader, request *pb.Request) (response *pb.Re
 			response = r.serveInScope(request)
 			answer = r.answer
 		}
-		now := s.Ahead.Load()
-		purged := now.Purges != r.View.Purges && !request.Scans() // A scan is of one moment.
-		if response == nil || now.Interruptions != r.View.Interruptions || purged {
-			response, answer = unreadable(now.ShardState).Response(), Unfit
+		purged := r.purged() && !request.Scans() // A scan is of one moment.
+		if response == nil || r.interrupted() || purged {
+			response, answer = unreadable(s.Ahead.Load().ShardState).Response(), Unfit
 		}
 	})
 	if apply.IsDamage(reader.r.Err) {
@@ -67,6 +67,14 @@ func (s *Replica) ReadWith(reader *Reader, request *pb.Request) (response *pb.Re
 	}
 	return response, answer
 }
+
+// interrupted reports whether the records have been unfit to show at some time since the read began.
+func (r *Reading) interrupted() bool {
+	return r.shard.Ahead.Load().Interruptions != r.View.Interruptions
+}
+
+// purged reports whether some tenant's records have been dropped since then.
+func (r *Reading) purged() bool { return r.shard.Ahead.Load().Purges != r.View.Purges }
 
 // Refusal returns why a read would be Unfit, if that is plain without a look at the store. It runs on the loop.
 func (s *Replica) Refusal(request *pb.Request) *pb.Error {
@@ -106,11 +114,13 @@ type Reading struct {
 
 	// What the next read overwrites.
 	key, documents []byte
+	unpacking      storage.Unpacking
+	unpacksFor     string // a tenant
 	found          struct {
-		stored, document []byte
-		response         pb.Response
-		body             pb.Response_Get
-		get              pb.GetResponse
+		document []byte
+		response pb.Response
+		body     pb.Response_Get
+		get      pb.GetResponse
 	}
 }
 

@@ -61,19 +61,17 @@ func (r *Reading) pageOfRecords(q *pb.ListRequest, from storage.Reader, moment s
 	room := apply.NewPage(q.Limit)
 	list := &pb.ListResponse{Items: make([]*pb.Record, 0, min(room.Items, sharedRecords))}
 	skip := len(r.Record(q.Tenant, ""))
-	scan := from.Scan
-	if q.Reverse {
-		scan = from.ScanBackward
-	}
 	first, end := spanOf(q)
-	r.Check(scan(r.Record(q.Tenant, first), r.Record(q.Tenant, end), func(key, stored []byte) bool {
+	span := storage.Span{Start: r.Record(q.Tenant, first), End: r.Record(q.Tenant, end), Backward: q.Reverse}
+	span.Expected = room.Items + 1 // The last only shows where the next page begins.
+	r.scanRecords(from, q.Tenant, span, func(key, stored []byte) bool {
 		if !room.TakeWhole(shownSize(key, stored)) {
 			list.Next = pb.ListCursor{Key: string(key[skip:]), Moment: moment}.String()
 			return false
 		}
 		list.Items = append(list.Items, r.describeRecord(q.Tenant, r.text(key[skip:]), r.shown(key, stored)))
 		return true
-	}))
+	})
 	return list
 }
 
@@ -97,7 +95,7 @@ func (r *Reading) RecordsNamed(tenant string, names []string) []*pb.Record {
 	items, room := make([]*pb.Record, 0, len(names)), apply.NewPage(limits.PageItems)
 	for _, name := range names {
 		r.key = r.AppendRecord(r.key[:0], tenant, name)
-		switch stored := r.Get(r.key); {
+		switch stored := r.borrow(tenant, r.key); {
 		case !room.TakeWhole(shownSize(r.key, stored)):
 			return items
 		case stored == nil:

@@ -6,6 +6,7 @@ import (
 	"tidewell.dev/homeport/internal/core/shard/keyspace"
 	"tidewell.dev/homeport/internal/core/shard/ownership"
 	"tidewell.dev/homeport/internal/core/shard/schema"
+	"tidewell.dev/homeport/internal/core/storage/compression"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
@@ -240,7 +241,7 @@ func (r *Reading) getRecord(q *pb.GetRequest) *pb.Response {
 		return e.Response()
 	}
 	r.key = r.AppendRecord(r.key[:0], q.Tenant, q.Key)
-	stored := r.borrow(r.key)
+	stored := r.borrow(q.Tenant, r.key)
 	if stored == nil && t.Ahead.Load() != shown {
 		// It may have been deleted since that row. Read both again, at one moment.
 		r.atOneMoment(func() { stored, shown = r.Get(r.key), r.StoredRow(q.Tenant) })
@@ -256,23 +257,17 @@ func (r *Reading) getRecord(q *pb.GetRequest) *pb.Response {
 		return (&pb.Error{Code: pb.Code_CODE_NOT_FOUND, Detail: "there is no record with that key", Token: token, Epoch: shown.Epoch, Seq: shown.Seq}).Response()
 	}
 	f := &r.found
-	f.document = r.AppendDecompressed(f.document[:0], q.Tenant, rec.Compressed)
+	document := rec.Compressed
+	if !compression.IsPlain(document) {
+		f.document = r.AppendDecompressed(f.document[:0], q.Tenant, document)
+		document = f.document
+	}
 	f.get = pb.GetResponse{
-		Value: f.document, Etag: r.etagOf(r.position(rec.Origin, rec.Offset)),
+		Value: document, Etag: r.etagOf(r.position(rec.Origin, rec.Offset)),
 		Token: token, Epoch: shown.Epoch, Seq: shown.Seq,
 	}
 	f.response, f.body.Get = pb.Response{Body: &f.body}, &f.get
 	return &f.response
-}
-
-// borrow returns a record as the store now has it, or nil, in memory that the next read overwrites.
-func (r *Reading) borrow(key []byte) []byte {
-	stored, err := r.shard.Group.Store().AppendGet(r.found.stored[:0], key)
-	r.Check(err)
-	if stored != nil {
-		r.found.stored = stored
-	}
-	return stored
 }
 
 func (r *Reading) token(tenant string, shown *keyspace.Row) string {

@@ -75,14 +75,15 @@ func CompressIn(room []byte, d *Dictionary, document []byte) []byte {
 	switch {
 	case compressed != nil && len(compressed) < len(document):
 		return compressed
-	case isPlain(document):
+	case IsPlain(document):
 		return document
 	default:
 		return append(start(tagVerbatim), document...)
 	}
 }
 
-func isPlain(compressed []byte) bool { return len(compressed) == 0 || compressed[0] > tagTenant }
+// IsPlain reports whether some bytes are a document that is its own compressed form.
+func IsPlain(compressed []byte) bool { return len(compressed) == 0 || compressed[0] > tagTenant }
 
 // worthADictionary reports whether so much is saved that it is worth depending on one.
 func worthADictionary(compressedBytes, plainBytes int) bool { return 5*compressedBytes <= 4*plainBytes }
@@ -98,7 +99,7 @@ func split(compressed []byte) (size int, body []byte) {
 
 // Size returns the length of the document.
 func Size(compressed []byte) int {
-	if isPlain(compressed) {
+	if IsPlain(compressed) {
 		return len(compressed)
 	}
 	size, _ := split(compressed)
@@ -116,7 +117,7 @@ func Needs(compressed []byte) ID {
 
 // Decompress appends the document to a buffer, which may be nil. d is the dictionary that it Needs, or nil.
 func Decompress(to []byte, d *Dictionary, compressed []byte) ([]byte, error) {
-	if isPlain(compressed) {
+	if IsPlain(compressed) {
 		return append(to, compressed...), nil
 	}
 	var longer []byte

@@ -1,0 +1,84 @@
+package reads
+
+import (
+	"tidewell.dev/homeport/internal/core/shard/cache"
+	"tidewell.dev/homeport/internal/core/shard/keyspace"
+	"tidewell.dev/homeport/internal/core/storage"
+	"tidewell.dev/homeport/internal/core/storage/compression"
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
+
+// A client's read takes its records from the store's table of hot values, which keeps them unpacked. An unpacked record
+// is a stored one whose document happens not to be compressed, so nothing else here needs to tell the two apart.
+
+// borrow returns one of a tenant's records, or nil, in memory that the next call overwrites.
+func (r *Reading) borrow(tenant string, key []byte) []byte {
+	space, live := r.From.(*storage.Space)
+	if !live {
+		return r.Get(key)
+	}
+	r.unpacksFor = tenant
+	stored, err := r.unpacking.Get(space, key, r)
+	r.Check(err)
+	return stored
+}
+
+// scanRecords visits some of a tenant's records, as they are at one moment.
+func (r *Reading) scanRecords(from storage.Reader, tenant string, span storage.Span, visit func(key, stored []byte) bool) {
+	switch space, live := from.(*storage.Space); {
+	case live:
+		r.unpacksFor = tenant
+		r.Check(r.unpacking.Scan(space, span, r, visit))
+	case span.Backward:
+		r.Check(from.ScanBackward(span.Start, span.End, visit))
+	default:
+		r.Check(from.Scan(span.Start, span.End, visit))
+	}
+}
+
+// Unpack implements storage.Unpacker. It leaves every failure for the read itself to meet.
+func (r *Reading) Unpack(to, stored []byte, mostBytes int) []byte {
+	compressed := keyspace.ParseRecord(stored).Compressed
+	head := len(stored) - len(compressed)
+	if keyspace.IsStandIn(stored) || head+compression.Size(compressed) > mostBytes {
+		return nil
+	}
+	apart := r.Apart()
+	unpacked := apart.AppendDecompressed(append(to, stored[:head]...), r.unpacksFor, compressed)
+	// After an interruption, the record may be of other keys than the dictionary that was found for it.
+	if apart.Err != nil || !compression.IsPlain(unpacked[len(to)+head:]) || r.interrupted() || r.purged() {
+		return nil
+	}
+	return unpacked
+}
+
+// RunLength is how many reads a Reader looks ahead for. What they need fits in the processor's first cache.
+const RunLength = 32
+
+// LookAhead asks the processor for the tenants and the records of up to RunLength reads, each of its own replica or of
+// none. A read follows five pointers to memory that is seldom cached. Here each pass follows one of them for all the
+// reads, so that their waits overlap. It is only a hint.
+func (reader *Reader) LookAhead(replicas []*Replica, requests []*pb.Request) {
+	var hints [RunLength]struct {
+		tenant cache.TenantHint
+		record storage.Hint
+	}
+	r := &reader.r
+	for i, s := range replicas {
+		if s == nil {
+			continue
+		}
+		hints[i].tenant = s.Tenants.Load().WantSlot(requests[i].Tenant())
+		if get := requests[i].GetGet(); get != nil {
+			r.key = s.shownBank().AppendRecord(r.key[:0], get.Tenant, get.Key)
+			hints[i].record = s.Group.Store().WantBucket(r.key)
+		}
+	}
+	for i := range replicas {
+		hints[i].tenant.WantEntry()
+		hints[i].record.WantEntry()
+	}
+	for i := range replicas {
+		hints[i].tenant.WantRow()
+	}
+}
