@@ -2,10 +2,8 @@ package client_test
 
 import (
 	"context"
-	"iter"
 	"log/slog"
 	"net"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -101,10 +99,6 @@ func (a *actor) Submit(_ string, requests []*pb.Request, reply func(*pb.Response
 			reply(response)
 		}
 	}
-}
-
-func (a *actor) Read(actor string, reads iter.Seq[*pb.Request], reply func(*pb.Response)) {
-	a.Submit(actor, slices.Collect(reads), reply)
 }
 
 func (a *actor) play(script func(*pb.Request) *pb.Response) {

@@ -6,7 +6,6 @@ package core
 
 import (
 	"cmp"
-	"iter"
 	"slices"
 	"time"
 
@@ -188,9 +187,13 @@ func (c *Core) Submit(actor string, requests []*pb.Request, reply func(*pb.Respo
 	c.router.Submit(actor, requests, reply)
 }
 
-// Read is Submit for gets and lists; see router.Router.Read. Safe from any goroutine.
-func (c *Core) Read(actor string, reads iter.Seq[*pb.Request], reply func(*pb.Response)) {
-	c.router.Read(actor, reads, reply)
+// Read and Post are the two halves of Submit; see router.Router.Read. Both are safe from any goroutine.
+func (c *Core) Read(requests []*pb.Request, take func(*pb.Response) (more bool)) {
+	c.router.Read(requests, take)
+}
+
+func (c *Core) Post(actor string, requests []*pb.Request, reply func(*pb.Response)) {
+	c.router.Post(actor, requests, reply)
 }
 
 // Soon runs f on the loop, after what the loop is doing now. Safe from any goroutine.

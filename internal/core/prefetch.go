@@ -5,6 +5,9 @@ import (
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
+// ReadsDisk reports whether reads are waiting for the disk. Safe from any goroutine.
+func (c *Core) ReadsDisk() bool { return c.host.ReadsDisk() }
+
 // NewPrefetch returns nil while reads are not waiting for the disk. Safe from any goroutine.
 func (c *Core) NewPrefetch() *storage.Prefetch { return c.host.NewPrefetch() }
 

@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"iter"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -153,10 +152,4 @@ func (u *upstream) Soon(f func()) { go f() }
 
 func (u *upstream) Submit(actor string, requests []*pb.Request, reply func(*pb.Response)) {
 	u.Forward(nil, nil, actor, requests, reply)
-}
-
-func (u *upstream) Read(actor string, reads iter.Seq[*pb.Request], reply func(*pb.Response)) {
-	for request := range reads {
-		u.Forward(nil, nil, actor, []*pb.Request{request}, reply)
-	}
 }

@@ -36,6 +36,12 @@ import (
 // drainWait is how long a node which stops waits for the requests that it has taken. No small write takes longer.
 const drainWait = limits.WriteWait + limits.OutcomeWait
 
+// The server finds these out for itself, and would merely be slow without them.
+var (
+	_ api.Reader     = (*core.Core)(nil)
+	_ api.Prefetcher = (*core.Core)(nil)
+)
+
 type node struct {
 	*base
 	config   Config

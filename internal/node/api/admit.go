@@ -26,6 +26,7 @@ type pass struct {
 	both     bool // a commit that may wait for both regions
 	hasToken bool // a get at or after a token
 	long     bool // a list that asks for a long page
+	tried    bool // a read that the backend could not answer at once
 }
 
 // In an overload most answers are refusals, so these are made once. Nothing may change them.
@@ -139,24 +140,33 @@ func (s *Server) passFor(caller *pb.Credential, request *pb.Request, encoded int
 		request: request, id: request.Id, tally: s.meter.tallyOf(request), operator: fromOperator(caller, request),
 		held:   quota.Holding{Account: account, Bytes: quota.Weight(request, encoded)},
 		writes: request.Writes(), both: request.GetCommit().MayAwaitOtherRegion(),
-		hasToken: request.GetGet().GetAfter() != "",
+		hasToken: hasToken(request),
 		long:     request.RecordsAsked() > limits.DefaultPageItems,
 	}
 }
 
-// admit is the one way in, for a request that had so many bytes on the wire. One that is admitted must join a batch.
-func (s *Server) admit(caller *pb.Credential, request *pb.Request, encoded int) (pass, *pb.Error) {
-	p := s.passFor(caller, request, encoded)
+func hasToken(request *pb.Request) bool { return request.GetGet().GetAfter() != "" }
+
+// permit refuses a request that its caller may not make, or not at this node. It gives the request its caller's scope.
+func (s *Server) permit(caller *pb.Credential, request *pb.Request) *pb.Error {
 	request.Bearer = "" // It must reach neither the core nor a log.
 	request.Scope = auth.ScopeOf(caller)
 	refusal := auth.Authorize(caller, request)
+	if refusal == nil && request.OnlyIn != 0 && request.OnlyIn != s.config.Region && s.config.Upstream == nil {
+		return validate.Invalid("only_in names another region than this node's, which is %s", s.config.Region.Name())
+	}
+	return refusal
+}
+
+// admit is the way in for a request that may wait, and had so many bytes on the wire. One that is admitted must join a batch.
+func (s *Server) admit(caller *pb.Credential, request *pb.Request, encoded int) (pass, *pb.Error) {
+	p := s.passFor(caller, request, encoded)
+	refusal := s.permit(caller, request)
 	if refusal == nil && p.writes {
 		s.noteWrite(encoded)
 	}
 	switch memory := s.memoryOf(&p); {
 	case refusal != nil:
-	case request.OnlyIn != 0 && request.OnlyIn != s.config.Region && s.config.Upstream == nil:
-		refusal = validate.Invalid("only_in names another region than this node's, which is %s", s.config.Region.Name())
 	case s.draining.Err() != nil:
 		refusal = errStopping
 	case !memory.Reserve(p.held): // before validation, which reads every byte of every document

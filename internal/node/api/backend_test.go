@@ -2,7 +2,6 @@ package api
 
 import (
 	"context"
-	"iter"
 	"log/slog"
 	"net"
 	"sync"
@@ -32,6 +31,10 @@ type script struct {
 	submitted atomic.Int64
 	revoked   atomic.Bool
 	avoided   atomic.Bool
+
+	mu sync.Mutex
+	// late has the replies to the reads that were not answered at once, by what they ask.
+	late map[string][]chan *pb.Response
 }
 
 func (s *script) Soon(f func())    { go f() }
@@ -60,10 +63,45 @@ func (s *script) Submit(_ string, requests []*pb.Request, reply func(*pb.Respons
 	}
 }
 
-func (s *script) Read(actor string, reads iter.Seq[*pb.Request], reply func(*pb.Response)) {
-	for request := range reads {
-		s.Submit(actor, []*pb.Request{request}, reply)
+func (s *script) Read(requests []*pb.Request, take func(*pb.Response) bool) {
+	for _, request := range requests {
+		replies := make(chan *pb.Response, 1)
+		s.submitted.Add(1)
+		s.serve(request.CloneVT(), func(response *pb.Response) { replies <- response })
+		var response *pb.Response
+		select {
+		case response = <-replies:
+		default:
+			s.withLate(request, func(late *[]chan *pb.Response) { *late = append(*late, replies) })
+		}
+		if !take(response) {
+			return
+		}
 	}
+}
+
+func (s *script) Post(_ string, requests []*pb.Request, reply func(*pb.Response)) {
+	for _, request := range requests {
+		var replies chan *pb.Response
+		s.withLate(request, func(late *[]chan *pb.Response) { replies, *late = (*late)[0], (*late)[1:] })
+		go func(id uint64) {
+			response := <-replies
+			response.Id = id
+			reply(response)
+		}(request.Id)
+	}
+}
+
+func (s *script) withLate(request *pb.Request, change func(*[]chan *pb.Response)) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.late == nil {
+		s.late = map[string][]chan *pb.Response{}
+	}
+	asked := string(must((&pb.Request{Body: request.Body}).MarshalVT()))
+	late := s.late[asked]
+	change(&late)
+	s.late[asked] = late
 }
 
 func answering(answer func(*pb.Request) *pb.Response) *script {

@@ -38,6 +38,8 @@ type batch struct {
 	recheck bool
 	// served is called once the answers that the batch has at once have been delivered.
 	served func()
+	// hog is known from the reads of the same message that were answered at once.
+	hog hog
 }
 
 // answer is a response on its way to the caller. It lasts only until deliver returns.
@@ -70,9 +72,9 @@ func (s *Server) newBatch(gone <-chan struct{}, caller *pb.Credential, passes []
 // only handed to the core, so a write or an operator's order never waits for its batch's reads.
 // If the caller can spare its goroutine, it gives its turn, in which the first reads may be made.
 func (b *batch) submit(turn *gate.Turn) {
-	reads, local := 0, b.server.config.Upstream == nil
+	reads, local := 0, b.server.reader != nil
 	for i := range b.passes {
-		if request := b.passes[i].request; local && request.ReadsRecords() {
+		if request := b.passes[i].request; local && request.ReadsRecords() && !b.passes[i].tried {
 			b.passes[reads], b.passes[i] = b.passes[i], b.passes[reads]
 			reads++
 		}
@@ -95,10 +97,13 @@ func (b *batch) submit(turn *gate.Turn) {
 // handOver gives requests to the backend or, in a gateway, to the cluster.
 func (b *batch) handOver(passes []pass) {
 	config, requests := &b.server.config, make([]*pb.Request, 0, len(passes))
+	var tried []*pb.Request
 	for i := range passes {
 		request := passes[i].request
 		passes[i].request = nil
 		switch {
+		case passes[i].tried:
+			tried = append(tried, request)
 		case request.GetWhoAmI() != nil && config.Upstream == nil:
 			b.answer(whoAmI(request.Id, b.caller))
 		case request.Wait() > 0:
@@ -109,6 +114,9 @@ func (b *batch) handOver(passes []pass) {
 	}
 	if len(requests) > 0 {
 		b.start(requests, b.answer)
+	}
+	if len(tried) > 0 {
+		b.server.reader.Post(b.caller.Name, tried, b.answer)
 	}
 }
 

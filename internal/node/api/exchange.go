@@ -158,7 +158,7 @@ func (e *exchange) receive() {
 		if !mustEnd {
 			encoded, malformed = validate.Batch(encoded[:0], frame)
 		}
-		var batches []*batch
+		var admitted message
 		switch {
 		case mustEnd:
 			e.end(refusal)
@@ -171,13 +171,13 @@ func (e *exchange) receive() {
 		case e.from.Overdue(e.from.LastArrival()):
 			e.refuseAll(encoded, errBehind)
 		default:
-			batches = e.admit(caller, encoded)
+			admitted = e.admit(caller, encoded)
 		}
 		e.wire.consumed(len(frame))
 		if !alone || cap(frame) > readBufferBytes || cap(encoded) > readBufferBytes/32 {
 			frame, encoded = nil, nil // before anything waits, since the connection is no longer charged for them
 		}
-		e.submit(batches)
+		e.submit(admitted)
 	}
 }
 
@@ -226,8 +226,16 @@ func (e *exchange) ping() {
 	}()
 }
 
-// admit returns the requests of a message that may start now, in a batch for each caller.
-func (e *exchange) admit(holder *pb.Credential, encoded [][]byte) (batches []*batch) {
+// message is the requests that arrived together, by caller.
+type message struct {
+	// batches are admitted, and may start now.
+	batches []*batch
+	// reads are to be tried at once. They lie in the frame, and count as one of the stream's working batches.
+	reads []callerGroup
+}
+
+// admit admits all the requests of a message but those that may be answered at once.
+func (e *exchange) admit(holder *pb.Credential, encoded [][]byte) (m message) {
 	e.mu.Lock()
 	e.open += len(encoded)
 	e.working++ // so that the refusals leave together
@@ -238,28 +246,59 @@ func (e *exchange) admit(holder *pb.Credential, encoded [][]byte) (batches []*ba
 	} else {
 		groups = []callerGroup{{holder, slices.DeleteFunc(encoded, e.refuseBearer)}}
 	}
+	m.reads = groups[:0]
 	for _, group := range groups {
 		e.payFor(group.caller)
-		passes := make([]pass, 0, len(group.encoded))
-		for _, bytes := range group.encoded {
-			switch p, refusal := e.server.admitEncoded(group.caller, bytes); {
-			case refusal == nil:
-				passes = append(passes, p)
-			case refusal != errNoMemory || !e.park(group.caller, p, bytes):
-				p.tally.count(refusal.Code)
-				e.refuse(p.id, refusal)
+		var passes []pass
+		reads := group.encoded[:0]
+		for i, bytes := range group.encoded {
+			if e.server.reader != nil && len(bytes) <= mostReadBytes && validate.MayReadRecords(bytes) {
+				reads = append(reads, bytes)
+				continue
 			}
+			if passes == nil {
+				passes = make([]pass, 0, len(group.encoded)-i)
+			}
+			passes = e.admitOne(passes, group.caller, bytes)
 		}
 		if len(passes) > 0 {
-			batches = append(batches, e.newBatch(group.caller, passes))
+			m.batches = append(m.batches, e.newBatch(group.caller, passes))
 		}
+		if len(reads) > 0 {
+			m.reads = append(m.reads, callerGroup{group.caller, reads})
+		}
+	}
+	if len(m.reads) > 0 {
+		return m
 	}
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	if e.working--; len(batches) == 0 {
+	if e.working--; len(m.batches) == 0 {
 		e.hurry()
 	}
-	return batches
+	return m
+}
+
+// admitOne appends a request's pass, unless it refuses the request or has it wait for memory.
+func (e *exchange) admitOne(passes []pass, caller *pb.Credential, encoded []byte) []pass {
+	p, refusal := e.server.admitEncoded(caller, encoded)
+	if refusal == nil {
+		return append(passes, p)
+	}
+	if refusal != errNoMemory || !e.park(caller, p, encoded) {
+		e.refuseAdmission(p, refusal)
+	}
+	return passes
+}
+
+func (e *exchange) refuseAdmission(p pass, refusal *pb.Error) {
+	p.tally.count(refusal.Code)
+	e.refuse(p.id, refusal)
+}
+
+// rechecks reports whether nothing else would notice that a caller was revoked during a read.
+func (e *exchange) rechecks(caller *pb.Credential) bool {
+	return caller.Role == auth.Admin || e.shared() != nil
 }
 
 func (e *exchange) shared() *sharedStream {
@@ -280,7 +319,7 @@ func (e *exchange) newBatch(caller *pb.Credential, passes []pass) *batch {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	e.ofAdmin = caller.Role == auth.Admin
-	b.recheck = e.ofAdmin || e.shared() != nil
+	b.recheck = e.rechecks(caller)
 	e.working++
 	for i := range passes {
 		if passes[i].writes {
@@ -309,8 +348,7 @@ func (e *exchange) park(caller *pb.Credential, refused pass, encoded []byte) boo
 			return s.admitEncoded(caller, kept)
 		})
 		if unpark(); refusal != nil {
-			p.tally.count(refusal.Code)
-			e.refuse(p.id, refusal)
+			e.refuseAdmission(p, refusal)
 			return
 		}
 		turn := s.gate.NewTurn(e.ctx.Done())

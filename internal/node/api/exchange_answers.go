@@ -7,6 +7,7 @@ import (
 
 	"tidewell.dev/homeport/internal/frames"
 	"tidewell.dev/homeport/internal/limits"
+	"tidewell.dev/homeport/internal/machine"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
@@ -92,7 +93,7 @@ const (
 	slowFactor = 8
 )
 
-// submit starts the batches of one message, and ends the stream's turn.
+// submit starts the requests of one message, and ends the stream's turn.
 //
 // The goroutine that received them makes their reads if no others wait, for one turn at most. Over plain frames it also
 // sends the answers, so that no other thread is woken. It does not if there are writes, since a large commit takes
@@ -100,12 +101,12 @@ const (
 //
 // A read is never cut short, and the stream's next requests wait behind it. From a slow disk, one read at a time
 // could not keep up with them. So after a slow batch the reads go to other goroutines, where they overlap.
-func (e *exchange) submit(batches []*batch) {
+func (e *exchange) submit(m message) {
 	defer e.turn.End()
-	if len(batches) == 0 {
+	if len(m.batches)+len(m.reads) == 0 {
 		return
 	}
-	arrived, onlyReads := batches[0].arrived, !slices.ContainsFunc(batches, (*batch).hasWrites)
+	arrived, onlyReads := e.server.now(), !slices.ContainsFunc(m.batches, (*batch).hasWrites)
 	if onlyReads {
 		e.server.readers.noteBatch(&e.readBatches, arrived)
 	} else {
@@ -117,19 +118,44 @@ func (e *exchange) submit(batches []*batch) {
 		e.mu.Unlock()
 		defer e.sendAttended()
 	}
-	began := e.server.now()
-	now := began
-	for _, b := range batches {
-		if e.payFor(b.caller); began >= e.slowUntil && now.Sub(began) < turnTime {
-			b.submit(e.turn)
-		} else {
-			b.submit(nil)
+	for _, b := range m.batches {
+		e.start(b, arrived)
+	}
+	for _, group := range m.reads {
+		e.payFor(group.caller)
+		if others := e.readAtOnce(group, arrived); others != nil {
+			e.start(others, arrived)
 		}
-		now = e.server.now()
 	}
-	if now.Sub(began) > slowBatch {
-		e.slowUntil = now.Add(slowFactor * now.Sub(began))
+	if len(m.reads) > 0 {
+		clear(m.reads) // Nobody is charged for the frame any longer.
+		e.worked()
 	}
+	if now := e.server.now(); now.Sub(arrived) > slowBatch {
+		e.slowUntil = now.Add(slowFactor * now.Sub(arrived))
+	}
+}
+
+// start gives a batch what is left of a turn that began at some time.
+func (e *exchange) start(b *batch, began machine.Instant) {
+	e.payFor(b.caller)
+	if began >= e.slowUntil && e.server.now().Sub(began) < turnTime {
+		b.submit(e.turn)
+	} else {
+		b.submit(nil)
+	}
+}
+
+// queuedBytes returns about how much of answers waits to be sent.
+func (e *exchange) queuedBytes() (bytes int) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	for _, queue := range [...][]*parcel{e.small, e.bulky} {
+		if len(queue) > 0 {
+			bytes += (len(queue)-1)*messageBytes + len(queue[len(queue)-1].encoded)
+		}
+	}
+	return bytes
 }
 
 func (e *exchange) sendAttended() {

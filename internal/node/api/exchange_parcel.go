@@ -112,12 +112,12 @@ func (p *parcel) add(a answer) {
 	}
 }
 
-type message interface {
+type encodable interface {
 	SizeVT() int
 	MarshalToSizedBufferVT([]byte) (int, error)
 }
 
-func (p *parcel) encode(m message, size int) {
+func (p *parcel) encode(m encodable, size int) {
 	p.grow(size)
 	p.encoded = p.encoded[:len(p.encoded)+size]
 	_, _ = m.MarshalToSizedBufferVT(p.encoded) // It writes backward from the end, and cannot fail.

@@ -234,7 +234,7 @@ func (s *Server) unaryAnswer(ctx context.Context, response *pb.Response) (any, e
 	if refusal := response.GetError(); refusal != nil {
 		return nil, statusOf(refusal)
 	}
-	to, body := connectionOf(ctx).raw, response.Message().(message)
+	to, body := connectionOf(ctx).raw, response.Message().(encodable)
 	size := body.SizeVT()
 	if size >= bulkyAnswer && to.Crowded() {
 		return nil, statusOf(errNoMemory)

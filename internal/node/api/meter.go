@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
-	dto "github.com/prometheus/client_model/go"
 
 	"tidewell.dev/homeport/internal/core/shard/ownership"
 	"tidewell.dev/homeport/internal/node/api/gate"
@@ -21,13 +20,14 @@ type meter struct {
 	writes, reads recent
 	streams       prometheus.Gauge
 	requests      *prometheus.Desc
+	durations     *prometheus.Desc
 }
 
 // tally is the count of one kind of request.
 type tally struct {
 	operation string
 	byCode    []atomic.Uint64 // CODE_UNSPECIFIED counts successes
-	latency   [len(journeyNames)]func() prometheus.Observer
+	latency   [len(journeyNames)]histogram
 }
 
 // journey parts latencies that mean different things. One write in a hundred that crosses the link would
@@ -60,25 +60,17 @@ func journeyOf(p *pass, response *pb.Response, here pb.Region) journey {
 	return near
 }
 
-// latencyBounds run from 100 µs to 26 s, each √2 times the last.
-var latencyBounds = prometheus.ExponentialBucketsRange(100e-6, 100e-6*(1<<18), 37)
-
 func newMeter(registry *prometheus.Registry) *meter {
-	latency := prometheus.NewHistogramVec(prometheus.HistogramOpts{
-		Name: "homeport_request_duration_seconds", Buckets: latencyBounds,
-		Help: "From an admitted request's arrival to its answer. The path is near, far (a write or get that may wait for the other region) or refused.",
-	}, []string{"operation", "path"})
 	newTally := func(operation string) *tally {
-		t := &tally{operation: operation, byCode: make([]atomic.Uint64, len(pb.Code_name))}
-		for by, name := range journeyNames {
-			t.latency[by] = sync.OnceValue(func() prometheus.Observer { return latency.WithLabelValues(operation, name) })
-		}
-		return t
+		return &tally{operation: operation, byCode: make([]atomic.Uint64, len(pb.Code_name))}
 	}
 	m := &meter{
 		tallies: map[reflect.Type]*tally{}, unknown: newTally("unknown"),
 		streams:  prometheus.NewGauge(prometheus.GaugeOpts{Name: "homeport_streams_open", Help: "Open Exchange streams."}),
 		requests: prometheus.NewDesc("homeport_requests_total", "Requests that entered at this node.", []string{"operation", "code"}, nil),
+		durations: prometheus.NewDesc("homeport_request_duration_seconds",
+			"From an admitted request's arrival to its answer. The path is near, far (a write or get that may wait for the other region) or refused.",
+			[]string{"operation", "path"}, nil),
 	}
 	for _, field := range requestKinds() {
 		request := &pb.Request{}
@@ -87,7 +79,7 @@ func newMeter(registry *prometheus.Registry) *meter {
 	}
 	m.writes.tally = m.tallies[reflect.TypeFor[*pb.Request_Commit]()]
 	m.reads.tally = m.tallies[reflect.TypeFor[*pb.Request_Get]()]
-	registry.MustRegister(m, latency, m.streams)
+	registry.MustRegister(m, m.streams)
 	return m
 }
 
@@ -118,6 +110,9 @@ func (s *Server) registerQuotas(registry *prometheus.Registry) {
 }
 
 func (m *meter) tallyOf(request *pb.Request) *tally {
+	if request.GetGet() != nil { // which is nine requests in ten
+		return m.reads.tally
+	}
 	if t := m.tallies[reflect.TypeOf(request.Body)]; t != nil {
 		return t
 	}
@@ -132,11 +127,53 @@ func (t *tally) count(code pb.Code) {
 
 func (t *tally) observe(code pb.Code, by journey, took time.Duration) {
 	t.count(code)
-	t.latency[by]().Observe(took.Seconds())
+	t.latency[by].add(took, 1)
+}
+
+// counts are those of reads that are answered together, and so share one time. Nearly all are alike.
+type counts struct {
+	kinds [4]alike
+	used  int
+}
+
+// alike is some requests of one kind that had the same code and journey.
+type alike struct {
+	tally *tally
+	code  pb.Code
+	by    journey
+	count uint64
+}
+
+// add reports false, and counts nothing, if it has no room for another kind.
+func (c *counts) add(t *tally, code pb.Code, by journey) bool {
+	for i := range c.kinds[:c.used] {
+		if k := &c.kinds[i]; k.tally == t && k.code == code && k.by == by {
+			k.count++
+			return true
+		}
+	}
+	if c.used == len(c.kinds) {
+		return false
+	}
+	c.kinds[c.used] = alike{t, code, by, 1}
+	c.used++
+	return true
+}
+
+// flush moves the counts to their tallies.
+func (c *counts) flush(took time.Duration) {
+	for _, k := range c.kinds[:c.used] {
+		k.tally.byCode[k.code].Add(k.count)
+		k.tally.latency[k.by].add(took, k.count)
+	}
+	c.used = 0
 }
 
 // Describe is part of prometheus.Collector.
-func (m *meter) Describe(out chan<- *prometheus.Desc) { out <- m.requests }
+func (m *meter) Describe(out chan<- *prometheus.Desc) {
+	out <- m.requests
+	out <- m.durations
+}
 
 // Collect is part of prometheus.Collector.
 func (m *meter) Collect(out chan<- prometheus.Metric) {
@@ -150,6 +187,13 @@ func (m *meter) Collect(out chan<- prometheus.Metric) {
 			out <- prometheus.MustNewConstMetric(m.requests, prometheus.CounterValue, float64(count), t.operation, name)
 		}
 	})
+	for _, t := range m.tallies {
+		for by, name := range journeyNames {
+			if seen := t.latency[by].read(); seen.count() > 0 {
+				out <- seen.metric(m.durations, t.operation, name)
+			}
+		}
+	}
 }
 
 func (m *meter) each(visit func(t *tally, code pb.Code, count uint64)) {
@@ -187,7 +231,7 @@ type recent struct {
 	tally *tally
 
 	mu           sync.Mutex
-	older, newer *dto.Histogram
+	older, newer latencies
 	turned       time.Time
 }
 
@@ -195,22 +239,18 @@ type recent struct {
 func (r *recent) p99(now time.Time) float64 {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	var metric dto.Metric
-	_ = r.tally.latency[near]().(prometheus.Metric).Write(&metric) // A histogram's Write cannot fail.
+	seen := r.tally.latency[near].read()
 	if now.Sub(r.turned) >= recentTime {
-		r.older, r.newer, r.turned = r.newer, metric.Histogram, now
+		r.older, r.newer, r.turned = r.newer, seen, now
 	}
-	rank := 0.99 * float64(metric.Histogram.GetSampleCount()-r.older.GetSampleCount())
+	rank := 0.99 * float64(seen.count()-r.older.count())
 	var lower, below float64
-	for i, bucket := range metric.Histogram.Bucket {
-		upTo := float64(bucket.GetCumulativeCount())
-		if r.older != nil {
-			upTo -= float64(r.older.Bucket[i].GetCumulativeCount())
-		}
+	for i, bound := range latencyBounds {
+		upTo := float64(seen.upTo[i] - r.older.upTo[i])
 		if upTo >= rank {
-			return lower + (bucket.GetUpperBound()-lower)*(rank-below)/max(upTo-below, 1)
+			return lower + (bound-lower)*(rank-below)/max(upTo-below, 1)
 		}
-		lower, below = bucket.GetUpperBound(), upTo
+		lower, below = bound, upTo
 	}
 	return lower
 }

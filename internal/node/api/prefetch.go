@@ -7,7 +7,8 @@ import (
 
 // Prefetcher is a Backend with a disk, which it can ask for the records of many reads at once.
 type Prefetcher interface {
-	// NewPrefetch returns nil while that is not worth doing.
+	// ReadsDisk reports whether that is worth doing. NewPrefetch returns nil while it is not.
+	ReadsDisk() bool
 	NewPrefetch() *storage.Prefetch
 	PrefetchRead(*storage.Prefetch, *pb.Request)
 }
@@ -27,6 +28,11 @@ type diskWait struct {
 	// pending has begun, and holds the server's store open.
 	pending *storage.Prefetch
 	bytes   int64
+}
+
+func (s *Server) readsDisk() bool {
+	backend, can := s.config.Backend.(Prefetcher)
+	return can && backend.ReadsDisk()
 }
 
 // prefetch asks the disk for what the task's next reads will need. It reports whether they must wait for awaitDisk.

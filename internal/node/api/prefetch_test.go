@@ -39,6 +39,8 @@ type prefetching struct {
 
 var prefetchedKey = []byte("\x00\x00srk")
 
+func (prefetching) ReadsDisk() bool { return true }
+
 func (b prefetching) NewPrefetch() *storage.Prefetch { return b.space.Store().NewPrefetch() }
 
 func (b prefetching) PrefetchRead(p *storage.Prefetch, _ *pb.Request) {

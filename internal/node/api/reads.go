@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"tidewell.dev/homeport/internal/core/frontdoor/quota"
+	"tidewell.dev/homeport/internal/machine"
 	"tidewell.dev/homeport/internal/node/api/gate"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
@@ -13,6 +14,8 @@ import (
 const (
 	// turnTime is how long a task reads before it gives up its slot. A read is never cut short.
 	turnTime = time.Millisecond
+	// A slowRead holds up those behind it.
+	slowRead = turnTime / 2
 	// In an overload a read waits for shortTimeout, so that those which are served have not waited long.
 	shortTimeout = 100 * time.Millisecond
 	// taskBytes is the stack of a goroutine that waits for its turn.
@@ -45,6 +48,9 @@ func (b *batch) startReads(turn *gate.Turn, passes []pass) {
 		} else {
 			t.passes = append(t.passes, p)
 		}
+	}
+	if b.hog.found {
+		t.split(b.hog.account, b.hog.bulky)
 	}
 	if len(t.passes) > 0 && !slices.ContainsFunc(t.passes, func(p *pass) bool { return p.held.Account != t.passes[0].held.Account }) {
 		t.account = t.passes[0].held.Account
@@ -120,28 +126,67 @@ func (t *task) read() {
 	if pending {
 		return
 	}
-	t.server.config.Backend.Read(t.caller.Name, func(read func(*pb.Request) bool) {
-		now := t.server.now()
-		for until, more := now.Add(turnTime), true; more && len(t.passes) > 0 && now < until; {
-			first, began := t.passes[0], now
-			t.disk.covered--
-			request, account := first.request, first.held.Account
-			if t.passes = t.passes[1:]; request.Expired(now.Sub(t.arrived)) {
-				t.refuse(first, errGone)
-				continue
-			}
-			first.request = nil
-			t.bulky.Store(0)
-			more, now = read(request), t.server.now()
-			more = more && t.disk.covered != 0 // The rest need another prefetch.
-			switch bulky := t.bulky.Load(); {
-			case t.apart:
-				more = more && bulky == 0
-			case bulky > 0 || now.Sub(began) > turnTime/2:
-				t.split(account, t.bulky.Swap(0))
-			}
+	began := t.server.now()
+	r := reading{task: t, now: began, until: began.Add(turnTime), more: true}
+	for r.more && len(t.passes) > 0 {
+		t.server.reader.Read(r.nextRun(), r.take)
+	}
+	if len(r.waiting) > 0 {
+		t.server.reader.Post(t.caller.Name, r.waiting, t.reply)
+	}
+}
+
+// reading is a task in one of its turns.
+type reading struct {
+	*task
+	now, until machine.Instant
+	more       bool
+	waiting    []*pb.Request // which the backend could not answer at once
+}
+
+// nextRun returns the task's next few requests, once it has refused those of them that have expired.
+func (r *reading) nextRun() (run []*pb.Request) {
+	next := min(len(r.passes), runLength)
+	kept := slices.DeleteFunc(r.passes[:next], func(p *pass) bool {
+		expired := p.request.Expired(r.now.Sub(r.arrived))
+		if expired {
+			r.refuse(p, errGone)
+			r.disk.covered--
 		}
-	}, t.reply)
+		return expired
+	})
+	r.passes = r.passes[next-len(kept):]
+	copy(r.passes, kept)
+	run = make([]*pb.Request, len(kept))
+	for i := range run {
+		run[i] = r.passes[i].request
+	}
+	return run
+}
+
+// take deals with the response to the task's first request, and reports whether its run goes on.
+func (r *reading) take(response *pb.Response) bool {
+	first, began := r.passes[0], r.now
+	request, account := first.request, first.held.Account
+	r.passes, first.request = r.passes[1:], nil
+	r.bulky.Store(0)
+	if response == nil {
+		r.waiting = append(r.waiting, request)
+	} else {
+		response.Id = request.Id
+		r.reply(response)
+	}
+	r.now = r.server.now()
+	r.disk.covered--
+	r.more = r.now < r.until && r.disk.covered != 0 // The rest need another prefetch.
+	switch bulky := r.bulky.Load(); {
+	case r.apart:
+		r.more = r.more && bulky == 0
+	case bulky > 0 || r.now.Sub(began) > slowRead:
+		r.split(account, r.bulky.Swap(0))
+		return false // The run has some of those.
+	}
+	return r.more
 }
 
 func (t *task) reply(response *pb.Response) {

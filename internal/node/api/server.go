@@ -3,6 +3,7 @@
 // Whichever way a request comes, it becomes a pb.Request: package rest translates HTTP, grpc.go has the
 // unary methods, and exchange.go the stream of batches, which the Go client sends as plain frames (exchange_frames.go).
 // From there all take one path, in admit.go: they are authorized, given memory, validated, and handed to the backend (batch.go).
+// A read that can be answered where it arrives needs no memory and no batch (at_once.go).
 //
 // All of that is done in turns, which package gate gives out. A turn begins beneath the protocols, when bytes are read from a
 // socket, and the memory that gRPC and net/http hold is counted there too. Package conn does both.
@@ -11,8 +12,8 @@
 // It holds no data and decides nothing about it. Its invariants:
 //
 //   - No byte from a caller is looked at, and no record is read for one, outside a turn.
-//   - Every request, however it came, passes through Server.admit before the backend sees it: it is
-//     authorized, valid and within the node's means. One that is refused there was never applied.
+//   - Every request, however it came, passes Server.permit and validate.Request before the backend sees it: it is
+//     authorized and valid, and holds memory only within the node's means. One that is refused there was never applied.
 //   - A document is checked and never re-encoded: the bytes that come in are the bytes that go out.
 //   - The backend's replies never block, and all the memory that a caller can make a node hold is charged
 //     to a quota account or to a connection.
@@ -24,7 +25,6 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
-	"iter"
 	"log/slog"
 	"math/rand/v2"
 	"net"
@@ -63,8 +63,6 @@ type Backend interface {
 	// Submit calls reply exactly once for each request, with its id, perhaps before it returns.
 	// A response lasts only until reply returns.
 	Submit(actor string, requests []*pb.Request, reply func(*pb.Response))
-	// Read is Submit for gets and lists. It takes each only when it has done with the last.
-	Read(actor string, reads iter.Seq[*pb.Request], reply func(*pb.Response))
 	// Soon calls f once the backend has given the answers that it is giving now. It does not call f itself, and f must not block.
 	Soon(f func())
 }
@@ -101,6 +99,7 @@ type Config struct {
 // Server serves one node's clients.
 type Server struct {
 	config           Config
+	reader           Reader // nil unless the backend is one
 	keyring          *auth.Keyring
 	meter            *meter
 	thaw             conn.Thaw
@@ -158,6 +157,7 @@ func New(config Config) *Server {
 		memory: quota.NewMemory(config.MemoryBytes), operatorMemory: quota.NewMemory(operatorBytes),
 		memoryLines: newMemoryLines(),
 	}
+	s.reader, _ = config.Backend.(Reader)
 	usage, processors := cmp.Or(config.Usage, &quota.Usage{}), runtime.GOMAXPROCS(0)
 	s.gate = gate.New(usage, processors, config.readsAtOnce(processors))
 	if config.Upstream != nil {

@@ -8,7 +8,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"iter"
 	"log/slog"
 	"net"
 	"net/http"
@@ -65,9 +64,9 @@ func (a *auditor) Submit(actor string, requests []*pb.Request, reply func(*pb.Re
 	a.script.Submit(actor, requests, reply)
 }
 
-func (a *auditor) Read(actor string, reads iter.Seq[*pb.Request], reply func(*pb.Response)) {
+func (a *auditor) Read(requests []*pb.Request, take func(*pb.Response) bool) {
 	a.audit("the store was read", gate.Reading)
-	a.script.Read(actor, reads, reply)
+	a.script.Read(requests, take)
 }
 
 // tokenAuditor also audits the judging of tokens, which every route under /v1 begins with.

@@ -2,10 +2,8 @@ package verify
 
 import (
 	"context"
-	"iter"
 	"log/slog"
 	"net"
-	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -43,10 +41,6 @@ func (*scripted) Avoided() bool                              { return false }
 func (*scripted) CutOff() bool                               { return false }
 func (*scripted) Behind() []uint32                           { return nil }
 func (*scripted) Credential([32]byte) (*pb.Credential, bool) { return nil, true }
-
-func (s *scripted) Read(actor string, reads iter.Seq[*pb.Request], reply func(*pb.Response)) {
-	s.Submit(actor, slices.Collect(reads), reply)
-}
 
 func (s *scripted) Submit(_ string, requests []*pb.Request, reply func(*pb.Response)) {
 	for _, request := range requests {

@@ -56,6 +56,9 @@ func (m *Memory) Fits(h Holding) bool {
 	return m.fits(h)
 }
 
+// Ample reports whether so little is held that any account could reserve a quarter of the bytes.
+func (m *Memory) Ample() bool { return m.Held() <= m.limit/4 }
+
 // Charge is Reserve for bytes that cannot be refused, such as the answer to a write that has been made.
 func (m *Memory) Charge(h Holding) {
 	m.mu.Lock()

@@ -2,16 +2,11 @@ package router
 
 import (
 	"fmt"
-	"iter"
-	"slices"
-	"sync"
 
 	"tidewell.dev/homeport/internal/core/frontdoor/quota"
 	"tidewell.dev/homeport/internal/core/frontdoor/router/routerpb"
 	"tidewell.dev/homeport/internal/core/shard/apply"
-	"tidewell.dev/homeport/internal/core/shard/cache"
 	"tidewell.dev/homeport/internal/core/shard/mirror"
-	"tidewell.dev/homeport/internal/core/shard/reads"
 	"tidewell.dev/homeport/internal/machine"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
@@ -30,43 +25,24 @@ func (r *Router) Submit(actor string, requests []*pb.Request, reply func(*pb.Res
 			rest = append(rest, request)
 		}
 	}
-	r.post(actor, rest, reply) // first, so that writes do not wait for the disk that reads may need
-	if len(reads) > 0 {
-		r.Read(actor, slices.Values(reads), reply)
-	}
-}
-
-// Read is Submit for gets and lists. It takes each only when it has done with the last, so that the caller can
-// time them, and stop.
-func (r *Router) Read(actor string, requests iter.Seq[*pb.Request], reply func(*pb.Response)) {
-	var rest []*pb.Request
-	var (
-		judged      cache.Terms // nearly always those of every shard
-		unconfirmed = true
-	)
-	now, reader := r.m.Now(), readers.Get().(*reads.Reader)
-	defer readers.Put(reader)
-	for request := range requests {
-		if s := r.local.shards[r.local.shardOf(request.Tenant())].Load(); s != nil && s.Current(now) {
-			if terms := s.Terms(); terms != judged {
-				judged, unconfirmed = terms, r.fence.Unconfirmed() || !r.fence.covers(terms, r.fence.lease.Standing())
-			}
-			granted := r.fence.lease.Grant(s.ID, s.History()).Leased(now)
-			if response, answer := s.ReadWith(reader, request); answer == reads.Final && !deniesTenant(response) && !deniesCaller(response) {
-				response.Id, response.Unconfirmed = request.Id, unconfirmed || !granted
-				reply(response)
-				continue
-			}
+	r.Post(actor, rest, reply) // first, so that writes do not wait for the disk that reads may need
+	var waiting []*pb.Request
+	r.Read(reads, func(response *pb.Response) bool {
+		request := reads[0]
+		reads = reads[1:]
+		if response == nil {
+			waiting = append(waiting, request)
+		} else {
+			response.Id = request.Id
+			reply(response)
 		}
-		rest = append(rest, request)
-	}
-	r.post(actor, rest, reply)
+		return true
+	})
+	r.Post(actor, waiting, reply)
 }
 
 // Soon runs f on the loop, after what the loop is doing now. Safe from any goroutine.
 func (r *Router) Soon(f func()) { r.m.Post(f) }
-
-var readers = sync.Pool{New: func() any { return new(reads.Reader) }}
 
 // keyedCreation gives a creation that has no idempotency key one that no other has. It is then the same creation
 // wherever this node sends it, and never the retry of somebody else's.

@@ -23,8 +23,8 @@ type intake struct {
 	prepared *job
 }
 
-// post hands requests to the loop, in batches that are small enough not to delay its own work.
-func (r *Router) post(actor string, requests []*pb.Request, reply func(*pb.Response)) {
+// Post hands requests to the loop, in batches that are small enough not to delay its own work. Safe from any goroutine.
+func (r *Router) Post(actor string, requests []*pb.Request, reply func(*pb.Response)) {
 	if len(requests) == 0 {
 		return
 	}

@@ -50,3 +50,6 @@ func (j *applyJob) prefetch(p *storage.Prefetch) {
 
 // NewPrefetch is the store's. Safe from any goroutine.
 func (h *Host) NewPrefetch() *storage.Prefetch { return h.store.NewPrefetch() }
+
+// ReadsDisk reports whether reads are waiting for the disk. Safe from any goroutine.
+func (h *Host) ReadsDisk() bool { return h.store.Engine().ReadsDisk() }

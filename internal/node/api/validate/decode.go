@@ -179,13 +179,48 @@ func (o *Outline) blank() *pb.Request {
 	if o.body.number != getField {
 		return &pb.Request{}
 	}
-	whole := &struct {
-		request pb.Request
-		body    pb.Request_Get
-		get     pb.GetRequest
-	}{}
-	whole.request.Body, whole.body.Get = &whole.body, &whole.get
-	return &whole.request
+	return new(Room).blankGet()
+}
+
+// Room is the memory of a decoded request, and of its body if that is a get.
+type Room struct {
+	request pb.Request
+	body    pb.Request_Get
+	get     pb.GetRequest
+}
+
+func (r *Room) blankGet() *pb.Request {
+	r.request.Body, r.body.Get = &r.body, &r.get
+	return &r.request
+}
+
+// Decode measures a request and decodes it, in place of the room's last. It returns nil for one that [Measure] or
+// [Outline.Decode] would refuse. The request's strings lie in the encoded bytes, which must never change.
+func (r *Room) Decode(encoded []byte) *pb.Request {
+	o, refusal := Measure(encoded)
+	if refusal != nil || o.unknown {
+		return nil
+	}
+	*r = Room{}
+	if o.body.number == getField {
+		r.blankGet()
+	}
+	if r.request.UnmarshalVTUnsafe(encoded) != nil {
+		return nil
+	}
+	return &r.request
+}
+
+// MayReadRecords reports whether the first body of an encoded request is a get, a get of many or a list.
+func MayReadRecords(encoded []byte) bool {
+	for fields := 0; len(encoded) > 0 && fields < limits.MessageFields; fields++ {
+		var f field
+		f, encoded, _ = nextField(encoded) // What is damaged has no rest.
+		if requestShape.field(f.number).message != nil {
+			return f.number == getField || f.number == listField || f.number == getManyField
+		}
+	}
+	return false
 }
 
 // field is one field on the wire, with its value if that is bytes, a varint or a fixed64.

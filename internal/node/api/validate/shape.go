@@ -32,6 +32,8 @@ var (
 	requestShape      = shapeOf(requestDescriptor)
 	idField           = requestDescriptor.Fields().ByName("id").Number()
 	getField          = requestDescriptor.Fields().ByName("get").Number()
+	listField         = requestDescriptor.Fields().ByName("list").Number()
+	getManyField      = requestDescriptor.Fields().ByName("get_many").Number()
 	commitField       = requestDescriptor.Fields().ByName("commit").Number()
 	expiryField       = requestDescriptor.Fields().ByName("expiry").Number()
 	bearerField       = requestDescriptor.Fields().ByName("bearer").Number()
