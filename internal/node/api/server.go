@@ -157,7 +157,9 @@ func New(config Config) *Server {
 		memory: quota.NewMemory(config.MemoryBytes), operatorMemory: quota.NewMemory(operatorBytes),
 		memoryLines: newMemoryLines(),
 	}
-	s.reader, _ = config.Backend.(Reader)
+	if config.Upstream == nil {
+		s.reader, _ = config.Backend.(Reader)
+	}
 	usage, processors := cmp.Or(config.Usage, &quota.Usage{}), runtime.GOMAXPROCS(0)
 	s.gate = gate.New(usage, processors, config.readsAtOnce(processors))
 	if config.Upstream != nil {
