@@ -184,10 +184,12 @@ const loneCopies = 3
 
 // lone is a request that came by itself, over HTTP or as a unary call of gRPC.
 type lone struct {
-	caller  *pb.Credential
-	from    *conn.Connection
-	turn    *gate.Turn // which has begun
-	bytes   int        // on the wire
+	caller *pb.Credential
+	from   *conn.Connection
+	turn   *gate.Turn // which has begun
+	// request is set if it has been decoded, which a read must be to be tried at once.
+	request *pb.Request
+	bytes   int // on the wire
 	admit   func() (pass, *pb.Error)
 	overdue bool // it has queued for too long
 	// consumed is called once the request's bytes are no longer the connection's to hold.
@@ -237,6 +239,11 @@ func (s *Server) admitLone(ctx context.Context, l *lone) (pass, *pb.Error) {
 
 // call serves a lone request, and gives the response to deliver. It gives up the turn while it waits, and calls deliver in one.
 func (s *Server) call(ctx context.Context, l lone, deliver func(*pb.Response)) {
+	first := s.callAtOnce(&l, deliver)
+	if first.delivered {
+		return
+	}
+	l.request = nil // Whatever waits is charged for, and this is not.
 	p, refusal := s.admitLone(ctx, &l)
 	if refusal != nil {
 		p.tally.count(refusal.Code)
@@ -246,13 +253,13 @@ func (s *Server) call(ctx context.Context, l lone, deliver func(*pb.Response)) {
 	if deadline, has := ctx.Deadline(); has {
 		p.request.TimeoutMs = pb.TimeoutMs(time.Until(deadline))
 	}
-	a, answered := s.ask(ctx, l, p)
+	a, answered := s.ask(ctx, l, p, first)
 	lacked := quota.Holding{Account: p.held.Account, Bytes: a.lacked}
 	if answered && a.lacked > 0 && s.awaitRoom(ctx.Done(), a.memory, lacked) {
 		p.request, p.held.Bytes = p.request.CloneVT(), p.held.Bytes+a.lacked // Only what can be repeated has its answer dropped.
 		l.from.Begin(l.turn)
 		dropped := a.Response
-		if a, answered = s.ask(ctx, l, p); p.writes && a.GetError() != nil {
+		if a, answered = s.ask(ctx, l, p, loneAttempt{}); p.writes && a.GetError() != nil {
 			a.Response = dropped // The first attempt was applied, whatever the second says.
 		}
 	}
@@ -275,10 +282,11 @@ func (s *Server) call(ctx context.Context, l lone, deliver func(*pb.Response)) {
 
 // ask gives a lone request to the backend, and waits for the answer unless the call ends first. It ends the turn unless
 // the answer is ready to deliver, so a local read queues at the gate only once.
-func (s *Server) ask(ctx context.Context, l lone, p pass) (_ answer, answered bool) {
+func (s *Server) ask(ctx context.Context, l lone, p pass, first loneAttempt) (_ answer, answered bool) {
+	p.tried = first.tried
 	replies := make(chan answer, 1)
 	b := s.newBatch(ctx.Done(), l.caller, []pass{p}, loneCopies, func(a answer) {
-		if s.config.Upstream == nil {
+		if s.config.Upstream == nil && first.made == nil {
 			a.Response = a.CloneVT()
 		}
 		replies <- a
@@ -286,7 +294,11 @@ func (s *Server) ask(ctx context.Context, l lone, p pass) (_ answer, answered bo
 	if p.writes {
 		b.unfrozenPeriod = l.unfrozenPeriod
 	}
-	b.submit(l.turn)
+	if first.made != nil {
+		b.answer(first.made)
+	} else {
+		b.submit(l.turn)
+	}
 	if len(replies) > 0 {
 		a := <-replies
 		if a.lacked > 0 {

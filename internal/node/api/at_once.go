@@ -45,6 +45,11 @@ func isBrief(request *pb.Request) bool {
 	return request.ReadsRecords() && request.RecordsAsked() <= limits.DefaultPageItems
 }
 
+// looksBrief reports whether an encoded request is worth decoding to be tried at once.
+func (s *Server) looksBrief(encoded []byte) bool {
+	return s.reader != nil && len(encoded) <= mostReadBytes && validate.MayReadRecords(encoded)
+}
+
 // beginAtOnce reports whether reads may be tried in a turn. If so, endAtOnce must follow.
 func (s *Server) beginAtOnce(turn *gate.Turn) bool {
 	if s.draining.Err() != nil || !s.memory.Ample() || s.readsDisk() || !turn.TryReading() {

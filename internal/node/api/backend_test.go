@@ -33,8 +33,8 @@ type script struct {
 	avoided   atomic.Bool
 
 	mu sync.Mutex
-	// late has the replies to the reads that were not answered at once, by what they ask.
-	late map[string][]chan *pb.Response
+	// late has the reads that were not answered at once, by what they ask. Each awaits the reply that it is posted with.
+	late map[string][]lateRead
 }
 
 func (s *script) Soon(f func())    { go f() }
@@ -63,16 +63,25 @@ func (s *script) Submit(_ string, requests []*pb.Request, reply func(*pb.Respons
 	}
 }
 
+type lateRead chan func(*pb.Response)
+
 func (s *script) Read(requests []*pb.Request, take func(*pb.Response) bool) {
 	for _, request := range requests {
-		replies := make(chan *pb.Response, 1)
+		late, atOnce := make(lateRead, 1), make(chan *pb.Response, 1)
+		var decided atomic.Bool
 		s.submitted.Add(1)
-		s.serve(request.CloneVT(), func(response *pb.Response) { replies <- response })
+		s.serve(request.CloneVT(), func(response *pb.Response) {
+			if decided.Swap(true) {
+				(<-late)(response)
+			} else {
+				atOnce <- response
+			}
+		})
 		var response *pb.Response
-		select {
-		case response = <-replies:
-		default:
-			s.withLate(request, func(late *[]chan *pb.Response) { *late = append(*late, replies) })
+		if decided.Swap(true) {
+			response = <-atOnce
+		} else {
+			s.withLate(request, func(all *[]lateRead) { *all = append(*all, late) })
 		}
 		if !take(response) {
 			return
@@ -82,21 +91,21 @@ func (s *script) Read(requests []*pb.Request, take func(*pb.Response) bool) {
 
 func (s *script) Post(_ string, requests []*pb.Request, reply func(*pb.Response)) {
 	for _, request := range requests {
-		var replies chan *pb.Response
-		s.withLate(request, func(late *[]chan *pb.Response) { replies, *late = (*late)[0], (*late)[1:] })
-		go func(id uint64) {
-			response := <-replies
-			response.Id = id
-			reply(response)
-		}(request.Id)
+		s.withLate(request, func(all *[]lateRead) {
+			(*all)[0] <- func(response *pb.Response) {
+				response.Id = request.Id
+				reply(response)
+			}
+			*all = (*all)[1:]
+		})
 	}
 }
 
-func (s *script) withLate(request *pb.Request, change func(*[]chan *pb.Response)) {
+func (s *script) withLate(request *pb.Request, change func(*[]lateRead)) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.late == nil {
-		s.late = map[string][]chan *pb.Response{}
+		s.late = map[string][]lateRead{}
 	}
 	asked := string(must((&pb.Request{Body: request.Body}).MarshalVT()))
 	late := s.late[asked]

@@ -252,7 +252,7 @@ func (e *exchange) admit(holder *pb.Credential, encoded [][]byte) (m message) {
 		var passes []pass
 		reads := group.encoded[:0]
 		for i, bytes := range group.encoded {
-			if e.server.reader != nil && len(bytes) <= mostReadBytes && validate.MayReadRecords(bytes) {
+			if e.server.looksBrief(bytes) {
 				reads = append(reads, bytes)
 				continue
 			}

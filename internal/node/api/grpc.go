@@ -217,7 +217,7 @@ func (s *Server) callOverGRPC(
 		return p, refusal
 	}
 	s.call(ctx, lone{
-		caller: caller, from: from, turn: turn, bytes: size, admit: admit, consumed: func() { encoded = nil },
+		caller: caller, from: from, turn: turn, request: s.decodeIfRead(encoded), bytes: size, admit: admit, consumed: func() { encoded = nil },
 		unfrozenPeriod: call.unfrozenPeriod, overdue: received && from.Overdue(call.lastArrival()),
 	}, deliver)
 }

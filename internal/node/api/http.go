@@ -101,7 +101,7 @@ func (s overHTTP) Call(ctx context.Context, caller *pb.Credential, request *pb.R
 	}
 	admit := func() (pass, *pb.Error) { return s.admit(caller, request, size) }
 	s.call(ctx, lone{
-		caller: caller, from: c.Raw, turn: c.Raw.Turn, bytes: size, admit: admit, consumed: c.Consumed,
+		caller: caller, from: c.Raw, turn: c.Raw.Turn, request: request, bytes: size, admit: admit, consumed: c.Consumed,
 		overdue: c.Raw.Overdue(c.Raw.LastArrival()),
 	}, deliver)
 }

@@ -27,15 +27,14 @@ type connection struct {
 	idle   atomic.Bool
 	posted bool // the last request was a POST
 
-	watch    watch
-	body     body
-	response response
+	watch watch
+	body  body
 }
 
 func newConnection(s *Server, conn Conn) *connection {
 	c := &connection{server: s, conn: conn, reader: bufio.NewReaderSize(conn, readBytes)}
 	c.ctx, c.cancel = context.WithCancel(s.full.ConnContext(context.Background(), conn))
-	c.watch.of, c.body.of, c.response = c, c, response{of: c, header: http.Header{}}
+	c.watch.of, c.body.of = c, c
 	return c
 }
 
@@ -60,13 +59,16 @@ func (c *connection) serve() (unread []byte) {
 	_ = c.conn.SetWriteDeadline(time.Now().Add(s.full.ReadHeaderTimeout)) // The first read may shake hands.
 	for timeout := s.full.ReadHeaderTimeout; c.awaitRequest(timeout); timeout = s.full.IdleTimeout {
 		arrived, _ := c.reader.Peek(c.reader.Buffered())
-		request, headBytes := parse(arrived, s.prefix)
-		if request == nil {
+		x := exchanges.Get().(*exchange)
+		headBytes := x.parse(c.ctx, arrived, s.prefix)
+		if headBytes == 0 {
 			return bytes.Clone(arrived)
 		}
 		_, _ = c.reader.Discard(headBytes)
-		*request = *request.WithContext(c.ctx) // The copy then stays on the stack.
-		if !c.answer(request) {
+		x.response.of = c
+		reusable := c.answer(&x.request, &x.response)
+		x.release()
+		if !reusable {
 			break
 		}
 		c.conn.Answered()
@@ -90,7 +92,7 @@ func (c *connection) awaitRequest(timeout time.Duration) bool {
 }
 
 // answer reports whether the connection can take another request.
-func (c *connection) answer(request *http.Request) bool {
+func (c *connection) answer(request *http.Request, response *response) bool {
 	full, now := c.server.full, time.Now()
 	c.posted = request.Method == http.MethodPost
 	_ = c.conn.SetWriteDeadline(now.Add(full.WriteTimeout))
@@ -102,8 +104,8 @@ func (c *connection) answer(request *http.Request) bool {
 		request.Body = &c.body
 	}
 	defer c.watch.stop()
-	full.Handler.ServeHTTP(&c.response, request)
-	reusable := c.response.finish()
+	full.Handler.ServeHTTP(response, request)
+	reusable := response.finish()
 	if c.body.left > 0 { // To close with bytes unread would reset the connection, and the caller might lose the answer.
 		if _, err := c.reader.Discard(c.body.left); err != nil {
 			return false

@@ -4,9 +4,9 @@
 // and waits for it. On a virtual machine those wake-ups cost more than the request does. Here a request stays on its
 // connection's goroutine, and the watch for a hang-up starts only if the answer is slow to come.
 //
-// Requests are still parsed by net/http. A connection that sends anything unusual is passed to the server for good,
-// with the bytes that were read from it, so this package refuses nothing and needs to know only the plainest form of
-// the protocol.
+// A connection that sends anything unusual is passed to the server for good, with the bytes that were read from it, so
+// this package refuses nothing and needs to know only the plainest form of the protocol. It parses that itself, into
+// memory that the next request uses again, so a handler must not keep the request or its headers once it has returned.
 package lean
 
 import (

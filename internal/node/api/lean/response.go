@@ -3,6 +3,7 @@ package lean
 import (
 	"bufio"
 	"net/http"
+	"slices"
 	"strconv"
 	"sync"
 	"time"
@@ -32,14 +33,28 @@ func (r *response) WriteHeader(status int) {
 	if r.of.server.draining.Err() != nil {
 		r.header.Set("Connection", "close")
 	}
-	r.last = r.header.Get("Connection") == "close"
+	r.last = slices.Contains(r.header["Connection"], "close")
 	r.writer = writers.Get().(*bufio.Writer)
 	r.writer.Reset(r.of.conn)
 	head := strconv.AppendInt(append(r.writer.AvailableBuffer(), "HTTP/1.1 "...), int64(status), 10)
-	_, _ = r.writer.Write(append(append(append(head, ' '), http.StatusText(status)...), "\r\n"...))
-	_ = r.header.Write(r.writer)
-	head = time.Now().UTC().AppendFormat(append(r.writer.AvailableBuffer(), "Date: "...), http.TimeFormat)
-	_, _ = r.writer.Write(append(head, "\r\n\r\n"...))
+	head = append(append(append(head, ' '), http.StatusText(status)...), "\r\n"...)
+	for name, values := range r.header {
+		for _, value := range values {
+			head = appendHeader(head, name, value)
+		}
+	}
+	_, _ = r.writer.Write(append(appendDate(head, time.Now()), "\r\n"...))
+}
+
+// appendHeader turns any line's end in the value into a space, as net/http does.
+func appendHeader(head []byte, name, value string) []byte {
+	head = append(append(append(head, name...), ": "...), value...)
+	for i := len(head) - len(value); i < len(head); i++ {
+		if head[i] == '\r' || head[i] == '\n' {
+			head[i] = ' '
+		}
+	}
+	return append(head, "\r\n"...)
 }
 
 func (r *response) Write(p []byte) (int, error) {

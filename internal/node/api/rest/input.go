@@ -52,8 +52,8 @@ func (in *input) refuse(refusal *pb.Error) { in.refusal = cmp.Or(in.refusal, ref
 // any other for absent would quietly drop a guard, a bound or a filter that the caller meant to have.
 var mayBeEmpty = []string{"cursor", "mark", "prefix"}
 
-// lookup returns a parameter, and whether it was given. One from the URL is copied, or a request that waits would
-// keep the whole of a long URL after its connection had closed, and be charged only for a short name.
+// lookup returns a parameter, and whether it was given. It is copied, or a request that waits would
+// keep the whole of a long URL or head after its connection had closed, and be charged only for a short name.
 func (in *input) lookup(p *parameter) (string, bool) {
 	var values []string
 	switch p.In {
@@ -73,10 +73,7 @@ func (in *input) lookup(p *parameter) (string, bool) {
 	if values[0] == "" && !slices.Contains(mayBeEmpty, p.Name) {
 		in.refuse(validate.Invalid("%s is empty; give it a value or leave it out", p.Name))
 	}
-	if p.In == "query" {
-		return strings.Clone(values[0]), true
-	}
-	return values[0], true
+	return strings.Clone(values[0]), true
 }
 
 func (in *input) parseQuery() {
