@@ -69,7 +69,7 @@ var doorMutants = []mutant{
 	},
 	{
 		"door: answer a revoked admin's read while its stream lasts",
-		[]edit{{"../node/api/exchange.go", "b.recheck = e.ofAdmin || ", "b.recheck = "}},
+		[]edit{{"../node/api/exchange.go", "caller.Role == auth.Admin || e.shared", "e.shared"}},
 		catcher{"internal/node/api", "TestAnAdminWhoEndsItsOwnTokenIsToldThatAndNothingElse"},
 	},
 	{

@@ -340,7 +340,7 @@ var mutants = []mutant{
 	},
 	{
 		"read from a replica that is not current",
-		[]edit{{"frontdoor/router/entry.go", " && s.Current(now)", " && now != 0"}},
+		[]edit{{"frontdoor/router/read_at_once.go", " && s.Current(d.now)", ""}},
 		catcher{"test/stories/requests", "TestANodeThatWakesFromAPauseKnowsThatItIsBehind"},
 	},
 	{
@@ -734,7 +734,7 @@ var mutants = []mutant{
 	},
 	{
 		"confirm a read by the region's lease alone",
-		[]edit{{"frontdoor/router/entry.go", " || !r.fence.covers(terms, r.fence.lease.Standing())", ""}},
+		[]edit{{"frontdoor/router/read_at_once.go", " || !d.fence.covers(terms, d.fence.lease.Standing())", ""}},
 		catcher{"test/stories/takeovers", "TestAShardThatHasYetToRejoinMarksItsReadsThoughItsRegionHasALease"},
 	},
 	{
