@@ -23,7 +23,8 @@ func (c *Client) Changes(ctx context.Context, request *pb.ChangesRequest) (*pb.C
 // Follow yields the pages of the change feed from a request's cursor on, and outlasts any outage. Apply each page's
 // items in order, and store its Next with their effects, even if it has none. After a page that says Undone, drop the
 // tenants that the cluster no longer has. A page says Unconfirmed, and never CaughtUp, while no region that holds its
-// lease answers. It ends with an error: the context's, or a refusal that no retry would end.
+// lease answers. It ends with an error: the context's, or a refusal that no retry would end, such as ErrTrimmed for
+// FailOnGap. With FromNow, the first page is empty, and the feed has every write that is made after it has come.
 func (c *Client) Follow(ctx context.Context, request *pb.ChangesRequest) iter.Seq2[*pb.ChangesResponse, error] {
 	return func(yield func(*pb.ChangesResponse, error) bool) {
 		q := cmp.Or(request.CloneVT(), &pb.ChangesRequest{})

@@ -138,6 +138,8 @@ sketch that we began from, and *the peak* is [benchmarks/workloads/peak.json](..
 - [The console](decisions/the-console.md): showing the other region without needing it, and no framework
 - [Backups from outside](decisions/backups-from-outside.md): a tenant at one moment, with nothing held open for it (*partly superseded*)
 - [A moment that a replica holds](decisions/a-moment-that-a-replica-holds.md): streaming a large, busy tenant, for backups and for the feed
+- [The feed as a source of events](decisions/the-feed-as-events.md): a lag that trusts no date, resets only for what changed, and a day of logs
+- [The archive](decisions/the-archive.md): generations of the feed in files that are written once, and a time as one `seq`
 - [A cluster on one machine](decisions/local-cluster.md): a link that can be cut without root, and no process left behind
 - [Clients in other languages](decisions/clients-in-other-languages.md): Python and TypeScript over HTTP, and a cluster for tests in a second
 - [Feature levels and rolling upgrades](decisions/feature-levels.md): one number for the wire and the disk, raised by an operator in two steps

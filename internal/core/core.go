@@ -22,6 +22,7 @@ import (
 	"tidewell.dev/homeport/internal/core/shard/mirror"
 	"tidewell.dev/homeport/internal/core/shard/rebuild"
 	"tidewell.dev/homeport/internal/core/shard/salvage"
+	"tidewell.dev/homeport/internal/limits"
 	"tidewell.dev/homeport/internal/machine"
 	"tidewell.dev/homeport/internal/release"
 	"tidewell.dev/homeport/internal/vfs"
@@ -31,7 +32,7 @@ import (
 // What the logs keep unless the Config says otherwise. The budget, which counts entries before
 // compression, is over half as much again as a node of a full-size cluster adds in twenty minutes at peak.
 const (
-	DefaultLogRetention   = 5 * time.Minute
+	DefaultLogRetention   = 24 * time.Hour
 	DefaultLogBudgetBytes = 4 << 30
 )
 
@@ -107,8 +108,10 @@ func Start(m machine.Machine, c Config) (*Core, error) {
 		return admission.Conditions{Strained: host.Pressure().Strained, Cut: !l.Standing().LinkUp, Applying: host.Applying()}
 	})
 	link := mirror.New(m, d, l, control, mirror.Config{
-		Retention: cmp.Or(c.LogRetention, DefaultLogRetention), BudgetBytes: cmp.Or(c.LogBudgetBytes, DefaultLogBudgetBytes),
-		UndoStepEntries: c.UndoStepEntries, SnapshotPieceBytes: c.SnapshotPieceBytes, LargeBatchBytes: c.HandoverBytes / 4,
+		Retention:              cmp.Or(c.LogRetention, DefaultLogRetention),
+		RetentionBeforeUpgrade: cmp.Or(c.LogRetention, limits.BriefRetention),
+		BudgetBytes:            cmp.Or(c.LogBudgetBytes, DefaultLogBudgetBytes),
+		UndoStepEntries:        c.UndoStepEntries, SnapshotPieceBytes: c.SnapshotPieceBytes, LargeBatchBytes: c.HandoverBytes / 4,
 		WindowBytes: mirror.WindowBytesFor(c.MemoryBytes), LongestTick: c.LongestTick,
 	})
 	mismatches := func() (alarms []string) {

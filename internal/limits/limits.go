@@ -49,6 +49,9 @@ const (
 	FeedCursorBytes = 15 << 10
 )
 
+// BriefRetention is how long the logs keep an entry whose room is wanted, or that a deleted tenant's purge waits for.
+const BriefRetention = 5 * time.Minute
+
 // FeedWait is how long a follower of the change feed waits for an item, unless it says otherwise.
 const FeedWait = 5 * time.Second
 

@@ -59,8 +59,10 @@ type Config struct {
 	ReplaceAfter   time.Duration
 	VouchAfter     time.Duration
 	LogRetention   time.Duration
-	LogBudget      memory.Bytes
-	DefaultQuota   memory.Bytes
+	// LogRetentionGiven is false for the default, which is shorter until an upgrade from 0.3.0 is finished.
+	LogRetentionGiven bool
+	LogBudget         memory.Bytes
+	DefaultQuota      memory.Bytes
 
 	// NameIsNew and AllWereDown are no settings, since each is true of one start only. See lease.Config.
 	NameIsNew, AllWereDown bool
@@ -179,4 +181,12 @@ func checkAddress(address string) error {
 		return fmt.Errorf("nobody can dial %q: give the host that others use, and --bind 0.0.0.0 to listen on every interface", address)
 	}
 	return nil
+}
+
+// givenLogRetention returns zero for the default.
+func (c *Config) givenLogRetention() time.Duration {
+	if !c.LogRetentionGiven {
+		return 0
+	}
+	return c.LogRetention
 }

@@ -129,6 +129,8 @@ func (s sink) region(status *pb.StatusResponse) {
 	s.gauge("homeport_region_shards_stalled", "Shards whose leader cannot commit writes.", float64(status.ShardsStalled))
 	s.gauge("homeport_region_link_up", "1 while the other region is in contact.", truth(status.Link.GetUp()))
 	s.gauge("homeport_region_lag_seconds", "How far behind the other region this one is, at most; +Inf if that is unknown.", seconds(status.Link.GetLagSeconds()))
+	s.gauge("homeport_region_log_reach_seconds", "How far behind a consumer of the change feed may fall, and miss no write.",
+		status.LogReachSeconds)
 	s.gauge("homeport_region_catching_up", "1 from the region's return from an outage until its lag is normal.",
 		truth(status.CatchingUp))
 	s.gauge("homeport_region_catch_up_seconds", "An estimate of the time until lag is normal; +Inf if there is none.",

@@ -114,7 +114,7 @@ func (n *node) startCore(p *process.Process) (*core.Core, error) {
 		Zone: c.Zone, GRPC: c.GRPC, HTTP: url,
 		ReplaceAfter: c.ReplaceAfter, VouchAfter: c.VouchAfter, ManualFailover: c.ManualFailover,
 		Lease: lease.Length(c.Lease), NameIsNew: c.NameIsNew, AllWereDown: c.AllWereDown,
-		LogRetention: c.LogRetention, LogBudgetBytes: uint64(c.LogBudget), DefaultMaxBytes: uint64(c.DefaultQuota),
+		LogRetention: c.givenLogRetention(), LogBudgetBytes: uint64(c.LogBudget), DefaultMaxBytes: uint64(c.DefaultQuota),
 		Version: release.Version(), AtLevel: p.RequireLevel, Mismatches: p.Mismatches, Traffic: n.traffic.read,
 	})
 }

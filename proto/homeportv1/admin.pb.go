@@ -2330,9 +2330,12 @@ type StatusResponse struct {
 	// The witness has no data folder, so it forgets at a restart which machines the regions have left.
 	WitnessKeepsNoFile bool `protobuf:"varint,500,opt,name=witness_keeps_no_file,json=witnessKeepsNoFile,proto3" json:"witness_keeps_no_file,omitempty"`
 	// With shards: for each node that reported, a number that its process drew as it started, or zero if it does not tell.
-	BootIds       []uint64 `protobuf:"fixed64,1420,rep,packed,name=boot_ids,json=bootIds,proto3" json:"boot_ids,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	BootIds []uint64 `protobuf:"fixed64,1420,rep,packed,name=boot_ids,json=bootIds,proto3" json:"boot_ids,omitempty"`
+	// How far back the change feed can go on without resets: the least of the shards whose logs have been trimmed. If
+	// none has, it is the age of the oldest.
+	LogReachSeconds float64 `protobuf:"fixed64,1720,opt,name=log_reach_seconds,json=logReachSeconds,proto3" json:"log_reach_seconds,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *StatusResponse) Reset() {
@@ -2580,6 +2583,13 @@ func (x *StatusResponse) GetBootIds() []uint64 {
 		return x.BootIds
 	}
 	return nil
+}
+
+func (x *StatusResponse) GetLogReachSeconds() float64 {
+	if x != nil {
+		return x.LogReachSeconds
+	}
+	return 0
 }
 
 // Versions says what the nodes of both regions run, and how far an upgrade has got.
@@ -2833,8 +2843,11 @@ type ShardStatus struct {
 	Writable bool `protobuf:"varint,581,opt,name=writable,proto3" json:"writable,omitempty"`
 	// It has taken over or raised its epochs, and takes writes, but has yet to list some tenants' new epochs in its log.
 	HandoversPending bool `protobuf:"varint,64,opt,name=handovers_pending,json=handoversPending,proto3" json:"handovers_pending,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Its logs have every entry of so many seconds, at least. Unless they have been trimmed, that is all.
+	LogReachSeconds float64 `protobuf:"fixed64,1720,opt,name=log_reach_seconds,json=logReachSeconds,proto3" json:"log_reach_seconds,omitempty"`
+	LogsTrimmed     bool    `protobuf:"varint,1721,opt,name=logs_trimmed,json=logsTrimmed,proto3" json:"logs_trimmed,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ShardStatus) Reset() {
@@ -3087,6 +3100,20 @@ func (x *ShardStatus) GetWritable() bool {
 func (x *ShardStatus) GetHandoversPending() bool {
 	if x != nil {
 		return x.HandoversPending
+	}
+	return false
+}
+
+func (x *ShardStatus) GetLogReachSeconds() float64 {
+	if x != nil {
+		return x.LogReachSeconds
+	}
+	return 0
+}
+
+func (x *ShardStatus) GetLogsTrimmed() bool {
+	if x != nil {
+		return x.LogsTrimmed
 	}
 	return false
 }
@@ -5254,7 +5281,7 @@ const file_homeportv1_admin_proto_rawDesc = "" +
 	"\x03ids\x18\x01 \x03(\tR\x03ids\"L\n" +
 	"\rStatusRequest\x12\x16\n" +
 	"\x06shards\x18\x01 \x01(\bR\x06shards\x12#\n" +
-	"\reither_region\x18\x02 \x01(\bR\feitherRegion\"\xa3\t\n" +
+	"\reither_region\x18\x02 \x01(\bR\feitherRegion\"\xd0\t\n" +
 	"\x0eStatusResponse\x12+\n" +
 	"\x06region\x18\x01 \x01(\x0e2\x13.homeport.v1.RegionR\x06region\x12\x14\n" +
 	"\x05state\x18\x02 \x01(\tR\x05state\x12\x12\n" +
@@ -5290,7 +5317,8 @@ const file_homeportv1_admin_proto_rawDesc = "" +
 	"\ahistory\x18\xc4\x04 \x01(\tR\ahistory\x12(\n" +
 	"\x0fwitness_answers\x18\xc5\x04 \x01(\bR\x0ewitnessAnswers\x122\n" +
 	"\x15witness_keeps_no_file\x18\xf4\x03 \x01(\bR\x12witnessKeepsNoFile\x12\x1a\n" +
-	"\bboot_ids\x18\x8c\v \x03(\x06R\abootIds\"\xb3\x01\n" +
+	"\bboot_ids\x18\x8c\v \x03(\x06R\abootIds\x12+\n" +
+	"\x11log_reach_seconds\x18\xb8\r \x01(\x01R\x0flogReachSeconds\"\xb3\x01\n" +
 	"\bVersions\x12\x18\n" +
 	"\arunning\x18\x01 \x03(\tR\arunning\x12#\n" +
 	"\rfeature_level\x18\x02 \x01(\rR\ffeatureLevel\x12%\n" +
@@ -5305,7 +5333,7 @@ const file_homeportv1_admin_proto_rawDesc = "" +
 	"\x0ebacklog_events\x18\x03 \x01(\x04R\rbacklogEvents\x12\x1f\n" +
 	"\vlag_unknown\x18\x04 \x01(\bR\n" +
 	"lagUnknown\x12(\n" +
-	"\x10catch_up_seconds\x18\x05 \x01(\x01R\x0ecatchUpSeconds\"\xae\b\n" +
+	"\x10catch_up_seconds\x18\x05 \x01(\x01R\x0ecatchUpSeconds\"\xff\b\n" +
 	"\vShardStatus\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\tR\x06leader\x12\x14\n" +
@@ -5344,7 +5372,9 @@ const file_homeportv1_admin_proto_rawDesc = "" +
 	"exact_term\x18? \x01(\x04R\texactTerm\x12\x19\n" +
 	"\ahistory\x18\xc4\x04 \x01(\tR\ahistory\x12\x1b\n" +
 	"\bwritable\x18\xc5\x04 \x01(\bR\bwritable\x12+\n" +
-	"\x11handovers_pending\x18@ \x01(\bR\x10handoversPending\"\xef\x01\n" +
+	"\x11handovers_pending\x18@ \x01(\bR\x10handoversPending\x12+\n" +
+	"\x11log_reach_seconds\x18\xb8\r \x01(\x01R\x0flogReachSeconds\x12\"\n" +
+	"\flogs_trimmed\x18\xb9\r \x01(\bR\vlogsTrimmed\"\xef\x01\n" +
 	"\vNodeTraffic\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x16\n" +
 	"\x06writes\x18\x02 \x01(\x04R\x06writes\x12\x14\n" +

@@ -721,6 +721,7 @@ func (m *StatusResponse) CloneVT() *StatusResponse {
 	r.History = m.History
 	r.WitnessAnswers = m.WitnessAnswers
 	r.WitnessKeepsNoFile = m.WitnessKeepsNoFile
+	r.LogReachSeconds = m.LogReachSeconds
 	if rhs := m.Alarms; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -880,6 +881,8 @@ func (m *ShardStatus) CloneVT() *ShardStatus {
 	r.History = m.History
 	r.Writable = m.Writable
 	r.HandoversPending = m.HandoversPending
+	r.LogReachSeconds = m.LogReachSeconds
+	r.LogsTrimmed = m.LogsTrimmed
 	if rhs := m.TenantsInTransitNames; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -3500,6 +3503,14 @@ func (m *StatusResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LogReachSeconds != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(math.Float64bits(float64(m.LogReachSeconds))))
+		i--
+		dAtA[i] = 0x6b
+		i--
+		dAtA[i] = 0xc1
+	}
 	if len(m.BootIds) > 0 {
 		for iNdEx := len(m.BootIds) - 1; iNdEx >= 0; iNdEx-- {
 			i -= 8
@@ -3965,6 +3976,26 @@ func (m *ShardStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.LogsTrimmed {
+		i--
+		if m.LogsTrimmed {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x6b
+		i--
+		dAtA[i] = 0xc8
+	}
+	if m.LogReachSeconds != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(math.Float64bits(float64(m.LogReachSeconds))))
+		i--
+		dAtA[i] = 0x6b
+		i--
+		dAtA[i] = 0xc1
 	}
 	if m.Writable {
 		i--
@@ -6866,6 +6897,9 @@ func (m *StatusResponse) SizeVT() (n int) {
 	if len(m.BootIds) > 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.BootIds)*8)) + len(m.BootIds)*8
 	}
+	if m.LogReachSeconds != 0 {
+		n += 10
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -7043,6 +7077,12 @@ func (m *ShardStatus) SizeVT() (n int) {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.Writable {
+		n += 3
+	}
+	if m.LogReachSeconds != 0 {
+		n += 10
+	}
+	if m.LogsTrimmed {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -13298,6 +13338,17 @@ func (m *StatusResponse) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field BootIds", wireType)
 			}
+		case 1720:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LogReachSeconds", wireType)
+			}
+			var v uint64
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			m.LogReachSeconds = float64(math.Float64frombits(v))
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -14351,6 +14402,37 @@ func (m *ShardStatus) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Writable = bool(v != 0)
+		case 1720:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LogReachSeconds", wireType)
+			}
+			var v uint64
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			m.LogReachSeconds = float64(math.Float64frombits(v))
+		case 1721:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LogsTrimmed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.LogsTrimmed = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -24293,6 +24375,17 @@ func (m *StatusResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field BootIds", wireType)
 			}
+		case 1720:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LogReachSeconds", wireType)
+			}
+			var v uint64
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			m.LogReachSeconds = float64(math.Float64frombits(v))
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -25374,6 +25467,37 @@ func (m *ShardStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Writable = bool(v != 0)
+		case 1720:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LogReachSeconds", wireType)
+			}
+			var v uint64
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			m.LogReachSeconds = float64(math.Float64frombits(v))
+		case 1721:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LogsTrimmed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.LogsTrimmed = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

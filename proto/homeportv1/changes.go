@@ -13,6 +13,12 @@ const (
 	ChangeRecords = "records"
 	ChangeWrite   = "write"
 	ChangeDeleted = "deleted"
+
+	// These are given only with ForArchive.
+	ChangeQuota    = "quota"
+	ChangeHomes    = "homes"
+	ChangeSettings = "settings"
+	ChangeErased   = "erased"
 )
 
 // ParsePartition reads "I/N", which names one of N parts of the change feed, counted from zero.
@@ -62,8 +68,13 @@ func (p *FeedPlace) Retreat() *FeedPlace {
 	passed := &LogOffsets{East: min(p.At.Of(East), p.Shown.East), West: min(p.At.Of(West), p.Shown.West)}
 	return &FeedPlace{
 		At: cmp.Or(p.Walk.GetSince(), passed), ReliesOn: p.Shown, Check: p.ShownCheck,
-		Stale: true, Undone: p.Undone,
+		Stale: true, Undone: p.Undone, Intact: p.hasEveryTenant(),
 	}
+}
+
+// hasEveryTenant reports whether the consumer has each tenant whole, as of the place or of where its walk began.
+func (p *FeedPlace) hasEveryTenant() bool {
+	return !p.Undone && len(p.Skipped) == 0 && (p.Intact || p.Walk == nil && !p.Stale)
 }
 
 // Covers reports whether neither offset is below another's.
@@ -73,3 +84,16 @@ func (o *LogOffsets) Covers(other *LogOffsets) bool {
 
 // AwaitsWalk reports whether nothing can be given from a place until a walk has begun.
 func (p *FeedPlace) AwaitsWalk() bool { return p.At == nil || p.Stale }
+
+// newFeature is as in Request.NewFeature.
+func (r *ChangesRequest) newFeature() string {
+	switch {
+	case r.GetForArchive():
+		return "an archive"
+	case r.GetFromNow():
+		return "from=now"
+	case r.GetFailOnGap():
+		return "gap=fail"
+	}
+	return ""
+}

@@ -92,8 +92,14 @@ type ChangesRequest struct {
 	Partition  uint32 `protobuf:"varint,3,opt,name=partition,proto3" json:"partition,omitempty"`
 	Partitions uint32 `protobuf:"varint,4,opt,name=partitions,proto3" json:"partitions,omitempty"`
 	// How long to wait for an item if there is none. A stream sends an empty page this often, or else every 5 s.
-	WaitMs        uint32 `protobuf:"varint,5,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"`
-	Limit         uint32 `protobuf:"varint,6,opt,name=limit,proto3" json:"limit,omitempty"`
+	WaitMs uint32 `protobuf:"varint,5,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"`
+	Limit  uint32 `protobuf:"varint,6,opt,name=limit,proto3" json:"limit,omitempty"`
+	// Without a cursor: give no resets, and only later writes. The first page is empty, and comes at once.
+	FromNow bool `protobuf:"varint,7,opt,name=from_now,json=fromNow,proto3" json:"from_now,omitempty"`
+	// Refuse with CODE_TRIMMED, in place of giving resets for writes that the logs no longer have.
+	FailOnGap bool `protobuf:"varint,8,opt,name=fail_on_gap,json=failOnGap,proto3" json:"fail_on_gap,omitempty"`
+	// Also give what a restore needs beside records: the tenants of each reset, and further kinds. See Change.
+	ForArchive    bool `protobuf:"varint,9,opt,name=for_archive,json=forArchive,proto3" json:"for_archive,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -170,6 +176,27 @@ func (x *ChangesRequest) GetLimit() uint32 {
 	return 0
 }
 
+func (x *ChangesRequest) GetFromNow() bool {
+	if x != nil {
+		return x.FromNow
+	}
+	return false
+}
+
+func (x *ChangesRequest) GetFailOnGap() bool {
+	if x != nil {
+		return x.FailOnGap
+	}
+	return false
+}
+
+func (x *ChangesRequest) GetForArchive() bool {
+	if x != nil {
+		return x.ForArchive
+	}
+	return false
+}
+
 type ChangesResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Items []*Change              `protobuf:"bytes,1,rep,name=items,proto3" json:"items,omitempty"`
@@ -182,6 +209,13 @@ type ChangesResponse struct {
 	// An override or lost disks have undone some of what the consumer was given. Its resets have come, but none can
 	// name a tenant that was lost with every disk that knew it. So drop the tenants that the cluster no longer has.
 	Undone bool `protobuf:"varint,5,opt,name=undone,proto3" json:"undone,omitempty"`
+	// The consumer has now had every write that was acknowledged this long ago. It grows in a cut, and is 1,000,000,000
+	// until the first resets have ended. It does not speak of the damaged tenants.
+	LagSeconds float64 `protobuf:"fixed64,6,opt,name=lag_seconds,json=lagSeconds,proto3" json:"lag_seconds,omitempty"`
+	// The tenants that are left out, since they are due a reset and have a record that cannot be read.
+	Damaged []string `protobuf:"bytes,7,rep,name=damaged,proto3" json:"damaged,omitempty"`
+	// The calendar of the node that answered.
+	UnixMs int64 `protobuf:"varint,8,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
 	// The region that answered may have been taken over, and the other may have any number of later writes. Such a page
 	// is never caught_up. Go on from its `next` in the other region.
 	Unconfirmed   bool `protobuf:"varint,40,opt,name=unconfirmed,proto3" json:"unconfirmed,omitempty"`
@@ -254,6 +288,27 @@ func (x *ChangesResponse) GetUndone() bool {
 	return false
 }
 
+func (x *ChangesResponse) GetLagSeconds() float64 {
+	if x != nil {
+		return x.LagSeconds
+	}
+	return 0
+}
+
+func (x *ChangesResponse) GetDamaged() []string {
+	if x != nil {
+		return x.Damaged
+	}
+	return nil
+}
+
+func (x *ChangesResponse) GetUnixMs() int64 {
+	if x != nil {
+		return x.UnixMs
+	}
+	return 0
+}
+
 func (x *ChangesResponse) GetUnconfirmed() bool {
 	if x != nil {
 		return x.Unconfirmed
@@ -276,7 +331,17 @@ type Change struct {
 	// Of a write.
 	Token string `protobuf:"bytes,5,opt,name=token,proto3" json:"token,omitempty"`
 	// Puts and, in a write, deletes.
-	Ops           []*Op `protobuf:"bytes,6,rep,name=ops,proto3" json:"ops,omitempty"`
+	Ops []*Op `protobuf:"bytes,6,rep,name=ops,proto3" json:"ops,omitempty"`
+	// When the owner made a write, or created or deleted a tenant, by its calendar. It need not rise with seq.
+	UnixMs int64 `protobuf:"varint,7,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
+	// Of a write: the name of the credential that made it. A write from before the upgrade to 0.4.0 has none.
+	By string `protobuf:"bytes,8,opt,name=by,proto3" json:"by,omitempty"`
+	// Of a write that replays a stranded one: that item's id in the ledger.
+	ReplayOf string `protobuf:"bytes,9,opt,name=replay_of,json=replayOf,proto3" json:"replay_of,omitempty"`
+	// Only with for_archive. A reset has its tenant, whose seq, token and records are those of the reset. A "quota" has
+	// the tenant's name and new quota. A "homes" has the names and new homes of some tenants. A "settings" has all of a tenant
+	// that a walk has passed. An "erased" has none: it stands for a write whose tenant was deleted before the consumer had it.
+	Tenants       []*Tenant `protobuf:"bytes,10,rep,name=tenants,proto3" json:"tenants,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -353,6 +418,34 @@ func (x *Change) GetOps() []*Op {
 	return nil
 }
 
+func (x *Change) GetUnixMs() int64 {
+	if x != nil {
+		return x.UnixMs
+	}
+	return 0
+}
+
+func (x *Change) GetBy() string {
+	if x != nil {
+		return x.By
+	}
+	return ""
+}
+
+func (x *Change) GetReplayOf() string {
+	if x != nil {
+		return x.ReplayOf
+	}
+	return ""
+}
+
+func (x *Change) GetTenants() []*Tenant {
+	if x != nil {
+		return x.Tenants
+	}
+	return nil
+}
+
 // ShardChangesRequest reads one shard's part of the feed. Only nodes send it.
 type ShardChangesRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -374,7 +467,11 @@ type ShardChangesRequest struct {
 	// The region that was taken over and is not yet reinstated, if any.
 	Deposed Region `protobuf:"varint,11,opt,name=deposed,proto3,enum=homeport.v1.Region" json:"deposed,omitempty"`
 	// The cursor has room to name one more damaged tenant.
-	MaySkip       bool `protobuf:"varint,12,opt,name=may_skip,json=maySkip,proto3" json:"may_skip,omitempty"`
+	MaySkip bool `protobuf:"varint,12,opt,name=may_skip,json=maySkip,proto3" json:"may_skip,omitempty"`
+	// As in ChangesRequest. With from_now, a place that has not begun begins at the logs' ends.
+	FromNow       bool `protobuf:"varint,13,opt,name=from_now,json=fromNow,proto3" json:"from_now,omitempty"`
+	FailOnGap     bool `protobuf:"varint,14,opt,name=fail_on_gap,json=failOnGap,proto3" json:"fail_on_gap,omitempty"`
+	ForArchive    bool `protobuf:"varint,15,opt,name=for_archive,json=forArchive,proto3" json:"for_archive,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -493,6 +590,27 @@ func (x *ShardChangesRequest) GetMaySkip() bool {
 	return false
 }
 
+func (x *ShardChangesRequest) GetFromNow() bool {
+	if x != nil {
+		return x.FromNow
+	}
+	return false
+}
+
+func (x *ShardChangesRequest) GetFailOnGap() bool {
+	if x != nil {
+		return x.FailOnGap
+	}
+	return false
+}
+
+func (x *ShardChangesRequest) GetForArchive() bool {
+	if x != nil {
+		return x.ForArchive
+	}
+	return false
+}
+
 type ShardChanges struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Items []*Change              `protobuf:"bytes,1,rep,name=items,proto3" json:"items,omitempty"`
@@ -501,7 +619,11 @@ type ShardChanges struct {
 	Bytes uint32   `protobuf:"varint,3,opt,name=bytes,proto3" json:"bytes,omitempty"`
 	Stop  FeedStop `protobuf:"varint,4,opt,name=stop,proto3,enum=homeport.v1.FeedStop" json:"stop,omitempty"`
 	// As in ChangesResponse.
-	Undone        bool `protobuf:"varint,5,opt,name=undone,proto3" json:"undone,omitempty"`
+	Undone bool `protobuf:"varint,5,opt,name=undone,proto3" json:"undone,omitempty"`
+	// The last entries in force that the replica has, if the place is in force. It does not leave the replica's node.
+	Ends *LogOffsets `protobuf:"bytes,6,opt,name=ends,proto3" json:"ends,omitempty"`
+	// The place has passed all that was acknowledged this long ago, in either region. Unset if the replica cannot tell.
+	LagMs         *uint64 `protobuf:"varint,7,opt,name=lag_ms,json=lagMs,proto3,oneof" json:"lag_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -571,6 +693,20 @@ func (x *ShardChanges) GetUndone() bool {
 	return false
 }
 
+func (x *ShardChanges) GetEnds() *LogOffsets {
+	if x != nil {
+		return x.Ends
+	}
+	return nil
+}
+
+func (x *ShardChanges) GetLagMs() uint64 {
+	if x != nil && x.LagMs != nil {
+		return *x.LagMs
+	}
+	return 0
+}
+
 // FeedPlace is a cursor's part for one shard.
 type FeedPlace struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -592,7 +728,9 @@ type FeedPlace struct {
 	Shown      *LogOffsets `protobuf:"bytes,8,opt,name=shown,proto3" json:"shown,omitempty"`
 	ShownCheck uint32      `protobuf:"fixed32,9,opt,name=shown_check,json=shownCheck,proto3" json:"shown_check,omitempty"`
 	// The tenants whose writes are left out until they can be given a reset.
-	Skipped       []*SkippedTenant `protobuf:"bytes,10,rep,name=skipped,proto3" json:"skipped,omitempty"`
+	Skipped []*SkippedTenant `protobuf:"bytes,10,rep,name=skipped,proto3" json:"skipped,omitempty"`
+	// The consumer had every tenant whole when the place went stale, so a walk may pass those that have not changed since.
+	Intact        bool `protobuf:"varint,11,opt,name=intact,proto3" json:"intact,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -695,6 +833,13 @@ func (x *FeedPlace) GetSkipped() []*SkippedTenant {
 		return x.Skipped
 	}
 	return nil
+}
+
+func (x *FeedPlace) GetIntact() bool {
+	if x != nil {
+		return x.Intact
+	}
+	return false
 }
 
 // SkippedTenant has a record that cannot be read: the first from this key on.
@@ -939,7 +1084,7 @@ var File_homeportv1_changes_proto protoreflect.FileDescriptor
 
 const file_homeportv1_changes_proto_rawDesc = "" +
 	"\n" +
-	"\x18homeportv1/changes.proto\x12\vhomeport.v1\x1a\x15homeportv1/data.proto\"\xbd\x01\n" +
+	"\x18homeportv1/changes.proto\x12\vhomeport.v1\x1a\x15homeportv1/data.proto\"\x99\x02\n" +
 	"\x0eChangesRequest\x12\x16\n" +
 	"\x06cursor\x18\x01 \x01(\tR\x06cursor\x12\x1b\n" +
 	"\x06tenant\x18\x02 \x01(\tH\x00R\x06tenant\x88\x01\x01\x12\x1c\n" +
@@ -948,22 +1093,35 @@ const file_homeportv1_changes_proto_rawDesc = "" +
 	"partitions\x18\x04 \x01(\rR\n" +
 	"partitions\x12\x17\n" +
 	"\await_ms\x18\x05 \x01(\rR\x06waitMs\x12\x14\n" +
-	"\x05limit\x18\x06 \x01(\rR\x05limitB\t\n" +
-	"\a_tenant\"\xbf\x01\n" +
+	"\x05limit\x18\x06 \x01(\rR\x05limit\x12\x19\n" +
+	"\bfrom_now\x18\a \x01(\bR\afromNow\x12\x1e\n" +
+	"\vfail_on_gap\x18\b \x01(\bR\tfailOnGap\x12\x1f\n" +
+	"\vfor_archive\x18\t \x01(\bR\n" +
+	"forArchiveB\t\n" +
+	"\a_tenant\"\x93\x02\n" +
 	"\x0fChangesResponse\x12)\n" +
 	"\x05items\x18\x01 \x03(\v2\x13.homeport.v1.ChangeR\x05items\x12\x12\n" +
 	"\x04next\x18\x02 \x01(\tR\x04next\x12\x1b\n" +
 	"\tcaught_up\x18\x03 \x01(\bR\bcaughtUp\x12\x16\n" +
 	"\x06behind\x18\x04 \x01(\bR\x06behind\x12\x16\n" +
-	"\x06undone\x18\x05 \x01(\bR\x06undone\x12 \n" +
-	"\vunconfirmed\x18( \x01(\bR\vunconfirmed\"\x95\x01\n" +
+	"\x06undone\x18\x05 \x01(\bR\x06undone\x12\x1f\n" +
+	"\vlag_seconds\x18\x06 \x01(\x01R\n" +
+	"lagSeconds\x12\x18\n" +
+	"\adamaged\x18\a \x03(\tR\adamaged\x12\x17\n" +
+	"\aunix_ms\x18\b \x01(\x03R\x06unixMs\x12 \n" +
+	"\vunconfirmed\x18( \x01(\bR\vunconfirmed\"\x8a\x02\n" +
 	"\x06Change\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x16\n" +
 	"\x06tenant\x18\x02 \x01(\tR\x06tenant\x12\x14\n" +
 	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12\x10\n" +
 	"\x03seq\x18\x04 \x01(\x04R\x03seq\x12\x14\n" +
 	"\x05token\x18\x05 \x01(\tR\x05token\x12!\n" +
-	"\x03ops\x18\x06 \x03(\v2\x0f.homeport.v1.OpR\x03ops\"\xf4\x02\n" +
+	"\x03ops\x18\x06 \x03(\v2\x0f.homeport.v1.OpR\x03ops\x12\x17\n" +
+	"\aunix_ms\x18\a \x01(\x03R\x06unixMs\x12\x0e\n" +
+	"\x02by\x18\b \x01(\tR\x02by\x12\x1b\n" +
+	"\treplay_of\x18\t \x01(\tR\breplayOf\x12-\n" +
+	"\atenants\x18\n" +
+	" \x03(\v2\x13.homeport.v1.TenantR\atenants\"\xd0\x03\n" +
 	"\x13ShardChangesRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12,\n" +
 	"\x05place\x18\x02 \x01(\v2\x16.homeport.v1.FeedPlaceR\x05place\x12\x16\n" +
@@ -979,13 +1137,20 @@ const file_homeportv1_changes_proto_rawDesc = "" +
 	"\timpatient\x18\n" +
 	" \x01(\bR\timpatient\x12-\n" +
 	"\adeposed\x18\v \x01(\x0e2\x13.homeport.v1.RegionR\adeposed\x12\x19\n" +
-	"\bmay_skip\x18\f \x01(\bR\amaySkip\"\xc0\x01\n" +
+	"\bmay_skip\x18\f \x01(\bR\amaySkip\x12\x19\n" +
+	"\bfrom_now\x18\r \x01(\bR\afromNow\x12\x1e\n" +
+	"\vfail_on_gap\x18\x0e \x01(\bR\tfailOnGap\x12\x1f\n" +
+	"\vfor_archive\x18\x0f \x01(\bR\n" +
+	"forArchive\"\x94\x02\n" +
 	"\fShardChanges\x12)\n" +
 	"\x05items\x18\x01 \x03(\v2\x13.homeport.v1.ChangeR\x05items\x12,\n" +
 	"\x05place\x18\x02 \x01(\v2\x16.homeport.v1.FeedPlaceR\x05place\x12\x14\n" +
 	"\x05bytes\x18\x03 \x01(\rR\x05bytes\x12)\n" +
 	"\x04stop\x18\x04 \x01(\x0e2\x15.homeport.v1.FeedStopR\x04stop\x12\x16\n" +
-	"\x06undone\x18\x05 \x01(\bR\x06undone\"\xf9\x02\n" +
+	"\x06undone\x18\x05 \x01(\bR\x06undone\x12+\n" +
+	"\x04ends\x18\x06 \x01(\v2\x17.homeport.v1.LogOffsetsR\x04ends\x12\x1a\n" +
+	"\x06lag_ms\x18\a \x01(\x04H\x00R\x05lagMs\x88\x01\x01B\t\n" +
+	"\a_lag_ms\"\x91\x03\n" +
 	"\tFeedPlace\x12'\n" +
 	"\x02at\x18\x01 \x01(\v2\x17.homeport.v1.LogOffsetsR\x02at\x124\n" +
 	"\trelies_on\x18\x02 \x01(\v2\x17.homeport.v1.LogOffsetsR\breliesOn\x12\x14\n" +
@@ -998,7 +1163,8 @@ const file_homeportv1_changes_proto_rawDesc = "" +
 	"\vshown_check\x18\t \x01(\aR\n" +
 	"shownCheck\x124\n" +
 	"\askipped\x18\n" +
-	" \x03(\v2\x1a.homeport.v1.SkippedTenantR\askipped\"9\n" +
+	" \x03(\v2\x1a.homeport.v1.SkippedTenantR\askipped\x12\x16\n" +
+	"\x06intact\x18\v \x01(\bR\x06intact\"9\n" +
 	"\rSkippedTenant\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\"4\n" +
@@ -1053,27 +1219,30 @@ var file_homeportv1_changes_proto_goTypes = []any{
 	(*LogOffsets)(nil),          // 8: homeport.v1.LogOffsets
 	(*FeedWalk)(nil),            // 9: homeport.v1.FeedWalk
 	(*Op)(nil),                  // 10: homeport.v1.Op
-	(Region)(0),                 // 11: homeport.v1.Region
+	(*Tenant)(nil),              // 11: homeport.v1.Tenant
+	(Region)(0),                 // 12: homeport.v1.Region
 }
 var file_homeportv1_changes_proto_depIdxs = []int32{
 	3,  // 0: homeport.v1.ChangesResponse.items:type_name -> homeport.v1.Change
 	10, // 1: homeport.v1.Change.ops:type_name -> homeport.v1.Op
-	6,  // 2: homeport.v1.ShardChangesRequest.place:type_name -> homeport.v1.FeedPlace
-	11, // 3: homeport.v1.ShardChangesRequest.deposed:type_name -> homeport.v1.Region
-	3,  // 4: homeport.v1.ShardChanges.items:type_name -> homeport.v1.Change
-	6,  // 5: homeport.v1.ShardChanges.place:type_name -> homeport.v1.FeedPlace
-	0,  // 6: homeport.v1.ShardChanges.stop:type_name -> homeport.v1.FeedStop
-	8,  // 7: homeport.v1.FeedPlace.at:type_name -> homeport.v1.LogOffsets
-	8,  // 8: homeport.v1.FeedPlace.relies_on:type_name -> homeport.v1.LogOffsets
-	9,  // 9: homeport.v1.FeedPlace.walk:type_name -> homeport.v1.FeedWalk
-	8,  // 10: homeport.v1.FeedPlace.shown:type_name -> homeport.v1.LogOffsets
-	7,  // 11: homeport.v1.FeedPlace.skipped:type_name -> homeport.v1.SkippedTenant
-	8,  // 12: homeport.v1.FeedWalk.since:type_name -> homeport.v1.LogOffsets
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	11, // 2: homeport.v1.Change.tenants:type_name -> homeport.v1.Tenant
+	6,  // 3: homeport.v1.ShardChangesRequest.place:type_name -> homeport.v1.FeedPlace
+	12, // 4: homeport.v1.ShardChangesRequest.deposed:type_name -> homeport.v1.Region
+	3,  // 5: homeport.v1.ShardChanges.items:type_name -> homeport.v1.Change
+	6,  // 6: homeport.v1.ShardChanges.place:type_name -> homeport.v1.FeedPlace
+	0,  // 7: homeport.v1.ShardChanges.stop:type_name -> homeport.v1.FeedStop
+	8,  // 8: homeport.v1.ShardChanges.ends:type_name -> homeport.v1.LogOffsets
+	8,  // 9: homeport.v1.FeedPlace.at:type_name -> homeport.v1.LogOffsets
+	8,  // 10: homeport.v1.FeedPlace.relies_on:type_name -> homeport.v1.LogOffsets
+	9,  // 11: homeport.v1.FeedPlace.walk:type_name -> homeport.v1.FeedWalk
+	8,  // 12: homeport.v1.FeedPlace.shown:type_name -> homeport.v1.LogOffsets
+	7,  // 13: homeport.v1.FeedPlace.skipped:type_name -> homeport.v1.SkippedTenant
+	8,  // 14: homeport.v1.FeedWalk.since:type_name -> homeport.v1.LogOffsets
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_homeportv1_changes_proto_init() }
@@ -1083,6 +1252,7 @@ func file_homeportv1_changes_proto_init() {
 	}
 	file_homeportv1_data_proto_init()
 	file_homeportv1_changes_proto_msgTypes[0].OneofWrappers = []any{}
+	file_homeportv1_changes_proto_msgTypes[4].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

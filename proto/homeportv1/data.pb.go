@@ -1919,7 +1919,9 @@ type SnapshotResponse struct {
 	Epoch uint64 `protobuf:"varint,5,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	Seq   uint64 `protobuf:"varint,6,opt,name=seq,proto3" json:"seq,omitempty"`
 	// Rising keys after next. They cut what follows into parts of a few thousand records, which may be read side by side.
-	Ahead         []string `protobuf:"bytes,7,rep,name=ahead,proto3" json:"ahead,omitempty"`
+	Ahead []string `protobuf:"bytes,7,rep,name=ahead,proto3" json:"ahead,omitempty"`
+	// How many records the whole snapshot has.
+	Records       uint64 `protobuf:"varint,8,opt,name=records,proto3" json:"records,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2001,6 +2003,13 @@ func (x *SnapshotResponse) GetAhead() []string {
 		return x.Ahead
 	}
 	return nil
+}
+
+func (x *SnapshotResponse) GetRecords() uint64 {
+	if x != nil {
+		return x.Records
+	}
+	return 0
 }
 
 type ListRequest struct {
@@ -2986,7 +2995,7 @@ const file_homeportv1_data_proto_rawDesc = "" +
 	"\x06_afterB\t\n" +
 	"\a_momentB\b\n" +
 	"\x06_startB\x06\n" +
-	"\x04_end\"\xb5\x01\n" +
+	"\x04_end\"\xcf\x01\n" +
 	"\x10SnapshotResponse\x12!\n" +
 	"\x03ops\x18\x01 \x03(\v2\x0f.homeport.v1.OpR\x03ops\x12\x16\n" +
 	"\x06moment\x18\x02 \x01(\tR\x06moment\x12\x12\n" +
@@ -2994,7 +3003,8 @@ const file_homeportv1_data_proto_rawDesc = "" +
 	"\x05token\x18\x04 \x01(\tR\x05token\x12\x14\n" +
 	"\x05epoch\x18\x05 \x01(\x04R\x05epoch\x12\x10\n" +
 	"\x03seq\x18\x06 \x01(\x04R\x03seq\x12\x14\n" +
-	"\x05ahead\x18\a \x03(\tR\x05ahead\"\xbb\x02\n" +
+	"\x05ahead\x18\a \x03(\tR\x05ahead\x12\x18\n" +
+	"\arecords\x18\b \x01(\x04R\arecords\"\xbb\x02\n" +
 	"\vListRequest\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x16\n" +
 	"\x06prefix\x18\x02 \x01(\tR\x06prefix\x12\x16\n" +

@@ -191,6 +191,8 @@ func listTraits(latest, snapshot bool, cursor string) Traits {
 func (r *Request) NewFeature() string {
 	commit := r.GetCommit()
 	switch traits := r.Traits(); {
+	case r.GetChanges() != nil:
+		return r.GetChanges().newFeature()
 	case commit.GetSafe():
 		return "the durability safe"
 	case traits.Has(AtOwner):

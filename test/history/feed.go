@@ -23,6 +23,7 @@ type consumer struct {
 	undone map[string]*write
 	// doubted has the tenants that have had no item since a page said that something was undone.
 	doubted Replica
+	events
 }
 
 func (c *checker) checkFeed() {
@@ -36,6 +37,10 @@ func (c *checker) checkFeed() {
 			consumers[id] = &consumer{
 				checker: c, q: call.Request.GetChanges(),
 				replica: Replica{}, resets: map[string]*Call{}, undone: map[string]*write{},
+				events: events{partial: map[string]bool{}, announced: map[string]uint64{}},
+			}
+			if call.Request.GetChanges().FromNow {
+				consumers[id].began = call
 			}
 		}
 		consumers[id].take(call)
@@ -49,13 +54,19 @@ func (c *consumer) follows(tenant string) bool {
 	return cmp.Or(c.q.GetTenant(), tenant) == tenant && pb.PartitionOf(tenant, c.q.Partitions) == c.q.Partition
 }
 
+var everyConsumersKinds = []string{pb.ChangeReset, pb.ChangeRecords, pb.ChangeWrite, pb.ChangeDeleted}
+
 func (c *consumer) take(call *Call) {
 	page := call.Response.GetChanges()
 	if len(page.Items) > limits.Page(call.Request.GetChanges().Limit) || page.Next == "" {
 		c.violate(ruleFeed, "a page is over its limit, or has no cursor", call)
 	}
 	for _, item := range page.Items {
+		if c.q.ForArchive && !slices.Contains(everyConsumersKinds, item.Kind) {
+			continue
+		}
 		delete(c.doubted, item.Tenant)
+		c.checkEvent(call, item)
 		if !c.follows(item.Tenant) {
 			c.violate(ruleFeed, "a consumer was given a tenant that it does not follow", call, item)
 		}
@@ -77,6 +88,7 @@ func (c *consumer) take(call *Call) {
 	if page.Undone {
 		c.doubted = maps.Clone(c.replica)
 	}
+	c.checkPage(call)
 }
 
 func (c *consumer) checkWrite(call *Call, item *pb.Change) {
@@ -143,7 +155,7 @@ func (c *consumer) checkEnd() {
 	for _, name := range slices.Sorted(maps.Keys(names)) {
 		has, wanted := c.replica[name], want[name]
 		same := has != nil && wanted != nil && has.Seq == wanted.Seq && maps.Equal(has.Records, wanted.Records)
-		if c.follows(name) && !same {
+		if c.follows(name) && !same && !c.endsAsItMay(name, has, wanted) {
 			c.violate(ruleFeed, "a consumer ends with another "+name+" than the store", c.q, has, wanted)
 		}
 	}

@@ -37,6 +37,7 @@ const (
 	ruleUnique      Rule = "P3 tokens and ETags are unique"
 	ruleLogStable   Rule = "P3 a log's entries never change"
 	ruleFeed        Rule = "P3 whoever applies the change feed ends with the store's records"
+	ruleFeedEvents  Rule = "P3 the change feed is true to its lag and its start, and gives only the resets that are due"
 	ruleFeedFinal   Rule = "P3 the change feed shows nothing that a failover can strand"
 	ruleDeleted     Rule = "P3 nothing shows a tenant whose deletion is done"
 	ruleNameReused  Rule = "P3 the tenants of one name share nothing"

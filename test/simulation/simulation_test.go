@@ -110,6 +110,16 @@ func TestSeedsWithConsumers(t *testing.T) {
 	runAll(t, list)
 }
 
+func TestSeedsWithConsumersOfEvents(t *testing.T) {
+	var list []uint64
+	for i := range max(*seeds/20, 1) {
+		for _, kind := range []uint64{0, firstStorySeed, firstUpgradeSeed + firstBulkSeed} {
+			list = append(list, firstFeedSeed+eventSeeds+kind+*from+i)
+		}
+	}
+	runAll(t, list)
+}
+
 func TestSeedsWithCells(t *testing.T) {
 	var list []uint64
 	for i := range max(*seeds/20, 1) {

@@ -30,6 +30,8 @@ var gated = []struct {
 	{"GET", "/v1/tenants/spare/records/USER%2317?latest=true", "", nil},
 	{"GET", "/v1/tenants/spare/records?snapshot=true", "", nil},
 	{"POST", "/v1/tenants/spare/commits", `{"ops": [{"next": "order-no"}]}`, nil},
+	{"GET", "/v1/changes?from=now", "", nil},
+	{"GET", "/v1/changes?gap=fail", "", nil},
 }
 
 var nodes = []string{"east-0", "west-0", "east-1", "west-1", "east-2", "west-2"}

@@ -143,7 +143,21 @@ func (regions statuses) printRegions(s *session.Session, v verdict.Verdict, shar
 			link, session.Lag(r.Link.GetLagSeconds()), session.Number(r.Link.GetBacklogEvents()), r.Witness,
 			session.Bounded(r.ItemsOpen(), r.StrandedComplete))
 	}
-	return table.End("", nil)
+	err := table.End("", nil)
+	regions.sayLogReach(s)
+	return err
+}
+
+func (regions statuses) sayLogReach(s *session.Session) {
+	var reaches []string
+	for _, a := range regions {
+		if seconds := a.Value.GetLogReachSeconds(); seconds > 0 {
+			reaches = append(reaches, session.Seconds(seconds)+" in "+a.Region.Name())
+		}
+	}
+	if len(reaches) > 0 {
+		s.Say("The logs reach back %s.", strings.Join(reaches, " and "))
+	}
 }
 
 func (regions statuses) printShards(s *session.Session) error {

@@ -19,8 +19,9 @@ func ChangesCommand() *cobra.Command {
 		Short: "Print the change feed",
 		Long: `Without a cursor, every tenant starts with a reset and its records. A write appears only once no failover
 can strand it, so the feed waits through a cut. The cursor to go on from is printed last, on standard error.`,
-		Example: "  homeport changes --tenant acme --follow\n  homeport changes --partition 0/4 --cursor CURSOR --json",
-		Args:    cobra.NoArgs,
+		Example: "  homeport changes --tenant acme --follow\n  homeport changes --partition 0/4 --cursor CURSOR --json\n" +
+			"  homeport changes --from now --gap fail --follow",
+		Args: cobra.NoArgs,
 	}
 	q, flags := &pb.ChangesRequest{Limit: limits.PageItems}, command.Flags()
 	// Off, so that the command ends. Give it to watch writes as they are made. Gain not measured; no journal entry.
@@ -28,7 +29,15 @@ can strand it, so the feed waits through a cut. The cursor to go on from is prin
 	flags.StringVar(&q.Cursor, "cursor", "", "go on from here")
 	tenant := flags.String("tenant", "", "only this tenant")
 	partition := flags.String("partition", "0/1", "only part `I/N` of the tenants, with I from 0 to N-1")
+	from := flags.String("from", "", "`now`: without a cursor, give no resets, and only later writes")
+	gap := flags.String("gap", "reset", "for writes that the logs no longer have: `reset` their tenants, or fail")
+	session.Offer(command, "from", "now")
+	session.Offer(command, "gap", "reset", "fail")
 	return session.Remote(command, func(s *session.Session, _ []string) (err error) {
+		q.FromNow, q.FailOnGap = *from == "now", *gap == "fail"
+		if *from != "" && !q.FromNow || *gap != "reset" && !q.FailOnGap {
+			return errors.New("--from can only be now, and --gap reset or fail")
+		}
 		q.Tenant = pb.NilIfEmpty(*tenant)
 		q.Partition, q.Partitions, err = pb.ParsePartition(*partition)
 		if err != nil {
@@ -99,7 +108,7 @@ func printChanges(s *session.Session, pages iter.Seq2[*pb.ChangesResponse, error
 func describeChange(c *pb.Change) string {
 	switch c.Kind {
 	case pb.ChangeWrite:
-		return fmt.Sprintf("%s epoch %d seq %d: %s", c.Tenant, c.Epoch, c.Seq, session.DescribeOps(c.Ops))
+		return fmt.Sprintf("%s epoch %d seq %d: %s%s", c.Tenant, c.Epoch, c.Seq, session.DescribeOps(c.Ops), describeAuthor(c))
 	case pb.ChangeReset:
 		return fmt.Sprintf("%s seq %d", c.Tenant, c.Seq)
 	case pb.ChangeRecords:
@@ -107,4 +116,17 @@ func describeChange(c *pb.Change) string {
 	default:
 		return c.Tenant
 	}
+}
+
+func describeAuthor(c *pb.Change) (text string) {
+	if c.UnixMs != 0 {
+		text += ", at " + session.Moment(c.UnixMs)
+	}
+	if c.By != "" {
+		text += " by " + c.By
+	}
+	if c.ReplayOf != "" {
+		text += ", replaying " + c.ReplayOf
+	}
+	return text
 }

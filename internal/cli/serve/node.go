@@ -33,7 +33,10 @@ have started on empty folders. A later node takes the same settings, and joins o
     --far 10.0.2.10:7102,10.0.2.11:7102,10.0.2.12:7102 --witness 10.0.3.10:7102 \
     --certs certs/east-0 --admin-token-file certs/admin.token`,
 		Args: cobra.NoArgs,
-		RunE: func(command *cobra.Command, _ []string) error { return node.Run(command.Context(), c) },
+		RunE: func(command *cobra.Command, _ []string) error {
+			c.LogRetentionGiven = command.Flags().Changed("log-retention")
+			return node.Run(command.Context(), c)
+		},
 	}
 	processFlags(command, &c.Common, "")
 	flags := command.Flags()
@@ -67,7 +70,7 @@ have started on empty folders. A later node takes the same settings, and joins o
 	// the gain nor that cost was timed. See journal/decisions/what-needs-a-human.md.
 	flags.DurationVar(&c.VouchAfter, "vouch-after", 0,
 		"your word that this node's disk is never replaced by an older copy; after a reboot its shards then wait only so long for a missing node")
-	flags.DurationVar(&c.LogRetention, "log-retention", core.DefaultLogRetention, "how long log entries that both regions have stay readable")
+	flags.DurationVar(&c.LogRetention, "log-retention", core.DefaultLogRetention, "how long log entries that both regions have stay readable, if the disk has room")
 	flags.Var(&c.LogBudget, "log-budget",
 		"the disk that this node's logs may take for a region that was taken over with the witness's vote, "+
 			"up to a third of the free room; past it, that region is re-seeded")

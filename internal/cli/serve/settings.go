@@ -114,6 +114,7 @@ func setFlag(flag *pflag.Flag, value *yaml.Node) error {
 			return err
 		}
 	}
+	flag.Changed = true
 	return nil
 }
 

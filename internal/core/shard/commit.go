@@ -11,6 +11,7 @@ import (
 	"tidewell.dev/homeport/internal/core/shard/reads"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 	"tidewell.dev/homeport/internal/core/storage/compression"
+	"tidewell.dev/homeport/internal/release"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
@@ -19,6 +20,8 @@ import (
 type CompressedCommit struct {
 	// Scope is that of its request.
 	Scope *pb.TenantScope
+	// By names its credential.
+	By string
 	// Withheld keeps it out of the log. It is then refused if its tenant does not exist, and otherwise routed again.
 	Withheld bool
 
@@ -168,6 +171,9 @@ func (s *Shard) ProposeCommit(p *CompressedCommit, done func(Result)) {
 	}
 	command := &s.commitHeader
 	*command = shardpb.Command{Lost: lost, MayRecount: s.mayRecount(p.request.Tenant, lost), Scope: p.Scope}
+	if s.Level() >= release.Rolling {
+		command.By = p.By
+	}
 	if p.request.WorkedOut() {
 		command.LostDictionaries = s.lostDictionaries(p.request.Tenant)
 	}

@@ -94,7 +94,7 @@ func TestACommitThatFollowsATombstoneInTheLogIsRefused(t *testing.T) {
 	}
 }
 
-func TestADayOfLogsIsTrimmedHalfAnHourAfterAPurge(t *testing.T) {
+func TestADayOfLogsIsTrimmedFiveMinutesAfterAPurge(t *testing.T) {
 	east, west := peerShards(t)
 	east.write("gone")
 	east.condemnAcme()
@@ -108,9 +108,9 @@ func TestADayOfLogsIsTrimmedHalfAnHourAfterAPurge(t *testing.T) {
 			ElapsedMs: uint64(d.Milliseconds()), RetentionMs: uint64(24 * time.Hour.Milliseconds()),
 		}))
 	}
-	wait(29 * time.Minute)
+	wait(4 * time.Minute)
 	if east.ShardState().Outbox.Trimmed != 0 || east.PurgeMark() != nil {
-		t.Fatal("the log's readers have not had their half hour")
+		t.Fatal("the log's readers have not had their five minutes")
 	}
 	wait(time.Minute)
 	if trimmed := east.ShardState().Outbox.Trimmed; trimmed != purgedThrough || east.PurgeMark() == nil {

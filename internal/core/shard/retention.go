@@ -3,6 +3,8 @@ package shard
 import (
 	"cmp"
 	"math"
+	"slices"
+	"time"
 
 	"tidewell.dev/homeport/internal/core/shard/apply"
 	"tidewell.dev/homeport/internal/core/shard/ownership"
@@ -35,6 +37,21 @@ func (s *Shard) RetainedBytes() uint64 {
 		return 0
 	}
 	return milestones[len(milestones)-1].LoggedBytes - milestones[0].LoggedBytes
+}
+
+// LogReach returns a time, as of the last tick, within which the logs have every entry.
+func (s *Shard) LogReach() (reach time.Duration, trimmed bool) {
+	a, since := s.ShardState(), s.state.AgeMs
+	hasTrimmed := func(m *shardpb.Milestone) bool {
+		return m.OutboxEnd >= a.Outbox.Trimmed && m.InboxEnd >= a.Inbox.Trimmed
+	}
+	trimmed = a.Outbox.Trimmed > 0 || a.Inbox.Trimmed > 0
+	if first := slices.IndexFunc(s.state.Milestones, hasTrimmed); !trimmed {
+		since = 0
+	} else if first >= 0 {
+		since = s.state.Milestones[first].AgeMs
+	}
+	return time.Duration(s.state.AgeMs-since) * time.Millisecond, trimmed
 }
 
 // Abandoned reports whether the outbox has been dropped for a deposed region's re-seed, which is yet to end.

@@ -120,6 +120,9 @@ func (s *Shard) Status() replica.Status { return s.status }
 // Current reports whether the replica is current at an instant, and so may be read. Safe from any goroutine.
 func (s *Shard) Current(now machine.Instant) bool { return s.Group.Current(now) }
 
+// CurrentAsOf returns an instant by which the shard had committed nothing that the replica lacks, or zero.
+func (s *Shard) CurrentAsOf() machine.Instant { return s.Group.CurrentAsOf() }
+
 // Isolated reports whether this node is cut off from all of the shard's other nodes.
 func (s *Shard) Isolated() bool { return s.Group.Isolated() }
 

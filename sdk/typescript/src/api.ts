@@ -12,20 +12,26 @@ export interface components {
             unix_ms: number;
         };
         Change: {
+            by?: string;
             /** Format: int64 */
             epoch?: number | bigint;
             /** @enum {string} */
             kind: "reset" | "records" | "write" | "deleted";
             ops?: components["schemas"]["Op"][];
+            replay_of?: string;
             /** Format: int64 */
             seq?: number;
             tenant: string;
             token?: string;
+            /** Format: int64 */
+            unix_ms?: number;
         };
         ChangesResponse: {
             behind: boolean;
             caught_up: boolean;
+            damaged?: string[];
             items: components["schemas"]["Change"][];
+            lag_seconds: number;
             next: string;
             unconfirmed?: boolean;
             undone: boolean;
@@ -596,6 +602,8 @@ export interface components {
             lag_seconds: number;
             leader: string;
             linked: boolean;
+            log_reach_seconds: number;
+            logs_trimmed: boolean;
             /** Format: int64 */
             losses_open: number;
             /** Format: int64 */
@@ -640,6 +648,7 @@ export interface components {
             deposed: null | "east" | "west";
             history: string;
             link: components["schemas"]["Link"];
+            log_reach_seconds: number;
             /** Format: int64 */
             losses_open: number;
             nodes_silent: string[];

@@ -4,6 +4,7 @@ import (
 	"encoding/base64"
 	"encoding/binary"
 	"fmt"
+	"math"
 
 	"github.com/zeebo/xxh3"
 	"google.golang.org/protobuf/encoding/protowire"
@@ -26,11 +27,20 @@ type feedCursor struct {
 	turn int
 	// drained says that the last page had some items, and left none.
 	drained bool
+	// through has a time for each place, in Unix milliseconds, by which the consumer has had all that its shard had
+	// acknowledged. It is zero until that is known of any time (lag.go).
+	through []int64
+	// dated is when the cursor was given, by the same calendar as those times.
+	dated int64
 }
 
 const (
-	cursorVersion       = 1
+	// The releases before 0.4.0 read only the first version, which has no times and no place that is intact.
+	firstCursorVersion  = 1
+	cursorVersion       = 2
 	cursorChecksumBytes = 4
+	// A cursor has its earliest time in these units, and a byte for each place: how many later its own is, at least.
+	throughUnitMs = 100
 )
 
 var cursorSpelling = base64.RawURLEncoding.Strict()
@@ -71,39 +81,87 @@ func openCursor(q *pb.ChangesRequest, shards int) (*feedCursor, *pb.Error) {
 	for range count {
 		c.places = append(c.places, begin())
 	}
+	c.through = make([]int64, count)
 	return c, nil
 }
 
-// The most that is spelled for a place with no walk, and for a skipped tenant.
+// The most that is spelled for a place with no walk, for its Shown, and for a skipped tenant.
 const (
 	placeBytes   = 21
+	shownBytes   = 16
 	skippedBytes = 2*limits.NameLength + 8
 )
 
 // roomToSkip returns how many more skipped tenants are sure to fit, in the room of the shards that the cursor lacks.
-func (c *feedCursor) roomToSkip() int {
-	room := (limits.FeedShards - len(c.places)) * placeBytes
+func (c *feedCursor) roomToSkip() int { return c.spareBytes() / skippedBytes }
+
+// spareBytes is what is left of that room. Only from=now gives more places a Shown than may walk.
+func (c *feedCursor) spareBytes() int {
+	room, shown := (limits.FeedShards-len(c.places))*placeBytes, 0
 	for _, p := range c.places {
+		if p.Shown != nil {
+			shown++
+		}
 		for _, s := range p.Skipped {
 			room -= skippedBytes - 2*limits.NameLength + len(s.Tenant) + len(s.Key)
 		}
 	}
-	return room / skippedBytes
+	return room - max(shown-feedWalks, 0)*shownBytes
 }
 
-func (c *feedCursor) spell(q *pb.ChangesRequest) string {
-	b := []byte{cursorVersion}
+// spell does without the times if they would not fit. Each shard gives its time again when it is next asked.
+func (c *feedCursor) spell(q *pb.ChangesRequest, version byte) string {
+	if text := c.spellWith(q, version, c.through); len(text) <= limits.FeedCursorBytes {
+		return text
+	}
+	return c.spellWith(q, version, nil)
+}
+
+func (c *feedCursor) spellWith(q *pb.ChangesRequest, version byte, through []int64) string {
+	b := []byte{version}
 	b = protowire.AppendVarint(b, uint64(c.shards))
 	b = protowire.AppendVarint(b, uint64(c.turn)<<1|protowire.EncodeBool(c.drained))
+	if version > firstCursorVersion {
+		b = appendTimes(protowire.AppendVarint(b, uint64(c.dated/throughUnitMs)), through)
+	}
 	for _, p := range c.places {
 		b = appendPlace(b, p)
 	}
 	return cursorSpelling.EncodeToString(binary.BigEndian.AppendUint32(b, cursorChecksum(q, b)))
 }
 
-// The bits of a place's first number.
+func appendTimes(b []byte, through []int64) []byte {
+	var earliest int64
+	for _, ms := range through {
+		if units := ms / throughUnitMs; units > 0 && (earliest == 0 || units < earliest) {
+			earliest = units
+		}
+	}
+	later := make([]byte, len(through)) // Zero stands for no time.
+	for i, ms := range through {
+		if units := ms / throughUnitMs; units > 0 {
+			later[i] = byte(min(units-earliest+1, math.MaxUint8))
+		}
+	}
+	return protowire.AppendBytes(protowire.AppendVarint(b, uint64(earliest)), later)
+}
+
+func (in *cursorReader) times() (through []int64) {
+	earliest := int64(in.number())
+	for _, later := range consume(in, protowire.ConsumeBytes) {
+		var ms int64
+		if later > 0 {
+			ms = (earliest + int64(later) - 1) * throughUnitMs
+		}
+		through = append(through, ms)
+	}
+	return through
+}
+
+// The bits of a place's first number, which is zero until it has begun. One that is intact lacks the first bit, which
+// saves it a byte. It is stale or walks, so it has another.
 const (
-	placeBegun = 1 << iota
+	placeNotIntact = 1 << iota
 	placeStale
 	placeUndone
 	placeRelies
@@ -118,7 +176,7 @@ func appendPlace(b []byte, p *pb.FeedPlace) []byte {
 		return append(b, 0)
 	}
 	is := protowire.EncodeBool
-	flags := placeBegun | placeStale*is(p.Stale) | placeUndone*is(p.Undone)
+	flags := placeNotIntact*is(!p.Intact) | placeStale*is(p.Stale) | placeUndone*is(p.Undone)
 	flags |= placeRelies*is(p.ReliesOn != nil) | placeWalks*is(p.Walk != nil) | placeBacklog*is(p.Backlog)
 	flags |= placeShown*is(p.Shown != nil) | placeSkips*is(len(p.Skipped) > 0)
 	b = protowire.AppendVarint(b, flags)
@@ -155,17 +213,28 @@ func cursorChecksum(q *pb.ChangesRequest, b []byte) uint32 {
 func parseCursor(q *pb.ChangesRequest) (_ *feedCursor, ok bool) {
 	b, err := cursorSpelling.DecodeString(q.Cursor)
 	end := len(b) - cursorChecksumBytes
-	if err != nil || end < 1 || b[0] != cursorVersion || cursorChecksum(q, b[:end]) != binary.BigEndian.Uint32(b[end:]) {
+	if err != nil || end < 1 || cursorChecksum(q, b[:end]) != binary.BigEndian.Uint32(b[end:]) {
+		return nil, false
+	}
+	version := b[0]
+	if version < firstCursorVersion || version > cursorVersion {
 		return nil, false
 	}
 	in := &cursorReader{rest: b[1:end]}
 	c := &feedCursor{shards: int(in.number())}
 	turn := in.number()
 	c.turn, c.drained = int(turn>>1), turn&1 == 1
+	if version > firstCursorVersion {
+		c.dated = int64(in.number()) * throughUnitMs
+		c.through = in.times()
+	}
 	for len(in.rest) > 0 {
 		c.places = append(c.places, in.place())
 	}
-	return c, !in.damaged && c.turn < len(c.places)
+	if c.through == nil {
+		c.through = make([]int64, len(c.places))
+	}
+	return c, !in.damaged && c.turn < len(c.places) && len(c.through) == len(c.places)
 }
 
 // cursorReader has nothing left once it has met damage.
@@ -189,10 +258,11 @@ func (in *cursorReader) text() string { return consume(in, protowire.ConsumeStri
 
 func (in *cursorReader) place() *pb.FeedPlace {
 	flags := in.number()
-	if flags&placeBegun == 0 {
+	if flags == 0 {
 		return &pb.FeedPlace{}
 	}
 	p := &pb.FeedPlace{Stale: flags&placeStale != 0, Undone: flags&placeUndone != 0, Backlog: flags&placeBacklog != 0}
+	p.Intact = flags&placeNotIntact == 0
 	p.At = &pb.LogOffsets{East: in.number(), West: in.number()}
 	p.Check = consume(in, protowire.ConsumeFixed32)
 	if flags&placeRelies != 0 {

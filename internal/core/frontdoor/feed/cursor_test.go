@@ -3,12 +3,15 @@ package feed
 import (
 	"fmt"
 	"math"
+	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
 	"tidewell.dev/homeport/internal/limits"
+	"tidewell.dev/homeport/internal/machine"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
@@ -18,7 +21,8 @@ func longCursor(shards int) (*feedCursor, *pb.ChangesRequest) {
 	far, name := &pb.LogOffsets{East: 1<<40 - 1, West: 1<<40 - 1}, strings.Repeat("n", limits.NameLength)
 	for i, p := range c.places {
 		p.At, p.Check = far, math.MaxUint32-uint32(i)
-		p.Stale, p.Undone = true, true
+		p.Stale, p.Undone, p.Intact = true, true, i%2 == 0
+		c.through[i] = 1_800_000_000_000 + int64(i%200)*throughUnitMs
 		p.ReliesOn = &pb.LogOffsets{East: far.East + 100_000, West: far.West + 1}
 		if i < feedWalks {
 			p.Walk = &pb.FeedWalk{Since: far, Tenant: name, Key: name, Moment: name[:140], Seq: far.East, GaveReset: true}
@@ -32,6 +36,7 @@ func longCursor(shards int) (*feedCursor, *pb.ChangesRequest) {
 func TestTheLongestCursorFitsInAURLAndComesBackWhole(t *testing.T) {
 	for _, shards := range []int{1, 48, 300, limits.FeedShards} {
 		c, q := longCursor(shards)
+		wantBackWhole(t, c, q)
 		for i := 0; c.roomToSkip() > 0; i++ {
 			p, name := c.places[i%shards], strings.Repeat("n", limits.NameLength)
 			p.Skipped = append(p.Skipped, &pb.SkippedTenant{Tenant: name, Key: name + "\x00"})
@@ -41,10 +46,13 @@ func TestTheLongestCursorFitsInAURLAndComesBackWhole(t *testing.T) {
 }
 
 func wantBackWhole(t *testing.T, c *feedCursor, q *pb.ChangesRequest) {
-	q.Cursor = c.spell(q)
+	q.Cursor = c.spell(q, cursorVersion)
 	back, refusal := openCursor(q, c.shards)
 	if len(q.Cursor) > limits.FeedCursorBytes || refusal != nil {
 		t.Fatalf("a cursor of %d bytes: %v", len(q.Cursor), refusal)
+	}
+	if c.shards == 48 && c.roomToSkip() > 0 && !slices.Equal(back.through, c.through) {
+		t.Fatalf("%v came back as %v", c.through, back.through)
 	}
 	for i, p := range back.places {
 		if !proto.Equal(p, c.places[i]) {
@@ -79,6 +87,31 @@ func TestTheRefusalOfTooManyShardsNamesEnoughPartitions(t *testing.T) {
 			if _, refusal := openCursor(&pb.ChangesRequest{Partition: i, Partitions: partitions}, shards); refusal != nil {
 				t.Fatal(refusal)
 			}
+		}
+	}
+}
+
+func TestTheCursorsOfEarlierReleasesAreReadAndSpelled(t *testing.T) {
+	q := &pb.ChangesRequest{Cursor: "AQIBQQEBornu-QABqQtzPgECAiu3dzLYjcDO"} // Release 0.3.0 gave this one.
+	c, refusal := openCursor(q, 2)
+	if refusal != nil || c.places[1].At == nil || c.places[0].Intact || c.spell(q, firstCursorVersion) != q.Cursor {
+		t.Errorf("it came back as %+v: %v", c, refusal)
+	}
+}
+
+func TestALagIsNeverUnderstatedAndSeldomMuchOverstated(t *testing.T) {
+	var s Sightings
+	const step, steps = 100 * time.Millisecond, 100_000
+	now := machine.Instant(1)
+	for offset := range uint64(steps) {
+		now = now.Add(step)
+		s.Date(0, &pb.ShardChanges{Place: &pb.FeedPlace{}, Ends: &pb.LogOffsets{East: offset}}, now, now)
+	}
+	for behind := uint64(1); behind < steps; behind *= 2 {
+		part := &pb.ShardChanges{Place: &pb.FeedPlace{At: &pb.LogOffsets{East: steps - 1 - behind}}, Ends: &pb.LogOffsets{}}
+		s.Date(0, part, 0, now)
+		if lag, least := time.Duration(part.GetLagMs())*time.Millisecond, time.Duration(behind)*step; lag < least || lag > least*3/2 {
+			t.Errorf("a lag of %v is given as %v", least, lag)
 		}
 	}
 }

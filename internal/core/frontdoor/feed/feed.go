@@ -4,7 +4,7 @@
 // A request's cursor (cursor.go) has a place for each shard. A page (page.go) asks the shards what follows their
 // places, a few at a time and in rounds, until it is full or its time is up. The pages of one quota account take turns
 // (rounds.go). Feed takes each question to a replica that can answer it, in the other region if need be.
-// shard/reads/feed.go says what a shard answers, and why that is right.
+// shard/reads/feed.go says what a shard answers, and why that is right. lag.go says how far behind a page may be.
 //
 // Three rules hold throughout:
 //
@@ -22,6 +22,7 @@ import (
 	"tidewell.dev/homeport/internal/core/region/lease"
 	"tidewell.dev/homeport/internal/limits"
 	"tidewell.dev/homeport/internal/machine"
+	"tidewell.dev/homeport/internal/release"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
@@ -39,6 +40,8 @@ type Router interface {
 	AskShard(actor string, id uint32, request *pb.Request, reply func(*pb.Response))
 	// AskOtherRegion takes a request over the link.
 	AskOtherRegion(actor string, request *pb.Request, reply func(*pb.Response))
+	// Level is the cluster's feature level.
+	Level() release.Level
 }
 
 // Feed asks one shard at a time, wherever it takes to get a true answer.
@@ -75,9 +78,11 @@ func (f *Feed) Changes(actor string, request *pb.Request, reply func(*pb.Respons
 		reply(refusal.Response())
 		return
 	}
+	cursor.doubtTimes(f.m.Wall().UnixMilli())
 	p := &feedPage{
 		Feed: f, actor: actor, scope: request.Scope, q: q, reply: reply, cursor: cursor, began: f.m.Now(),
 		account: quota.AccountFor(actor, request), room: feedRoom{limits.Page(q.Limit), feedPageBytes},
+		starting: q.FromNow && q.Cursor == "", upgraded: f.router.Level() >= release.Rolling,
 	}
 	if cursor.drained {
 		f.m.After(feedGap, p.awaitRound)

@@ -2,6 +2,7 @@ package feed
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 	"time"
 
@@ -39,6 +40,10 @@ type feedPage struct {
 	q       *pb.ChangesRequest
 	reply   func(*pb.Response)
 	began   machine.Instant
+	// starting says that the page only finds where the logs end, for from=now. It is given once it has every place.
+	starting bool
+	// upgraded says that every node reads the latest version of a cursor.
+	upgraded bool
 
 	cursor      *feedCursor
 	items       []*pb.Change
@@ -95,10 +100,13 @@ func (p *feedPage) refusedForGood() bool {
 	return p.refusal != nil && !p.refusal.GetError().Code.Passing()
 }
 
+// metGap reports whether a shard has refused a request with gap=fail.
+func (p *feedPage) metGap() bool { return p.refusal.GetError().GetCode() == pb.Code_CODE_TRIMMED }
+
 // mustEnd reports whether no further shard is to be asked.
 func (p *feedPage) mustEnd() bool {
 	due := len(p.items) > 0 && (p.spareBytes < 0 || p.m.Now().Sub(p.roundBegan) >= feedPatience)
-	return p.full || p.refusedForGood() || due || p.elapsed() >= p.wait()+feedPatience
+	return p.full || p.refusedForGood() || due || !p.starting && p.elapsed() >= p.wait()+feedPatience
 }
 
 // proceed asks as many shards as it may, or ends the round.
@@ -123,7 +131,7 @@ func (p *feedPage) mayAskNext() bool {
 }
 
 func (p *feedPage) needsAllRoom(turn feedTurn) bool {
-	return turn.alone || p.mayWalk(p.cursor.places[turn.place])
+	return turn.alone || !p.starting && p.mayWalk(p.cursor.places[turn.place])
 }
 
 func resets(place *pb.FeedPlace) bool {
@@ -168,10 +176,12 @@ func (p *feedPage) askNext() {
 		Impatient: p.wait() < feedGap && len(p.items) == 0,
 		Deposed:   p.lease.Standing().Deposed,
 		MaySkip:   p.cursor.roomToSkip() >= p.asking,
+		FromNow:   p.starting, FailOnGap: p.q.FailOnGap, ForArchive: p.q.ForArchive,
 	}
+	askedAt := p.m.Wall().UnixMilli()
 	// A refusal may come at once, and must not end the round under its caller.
-	answered := func(response *pb.Response) { p.m.Post(func() { p.take(q, response) }) }
-	if q.Place.AwaitsWalk() && !q.MayWalk {
+	answered := func(response *pb.Response) { p.m.Post(func() { p.take(q, askedAt, response) }) }
+	if q.Place.AwaitsWalk() && !q.MayWalk && !p.starting {
 		answered(&pb.Response{Body: &pb.Response_ShardChanges{ShardChanges: &pb.ShardChanges{
 			Place: q.Place, Stop: pb.FeedStop_FEED_STOP_BEHIND,
 		}}})
@@ -180,14 +190,16 @@ func (p *feedPage) askNext() {
 	p.ask(p.actor, &pb.Request{Scope: p.scope, Body: &pb.Request_ShardChanges{ShardChanges: q}}, answered)
 }
 
-func (p *feedPage) take(q *pb.ShardChangesRequest, response *pb.Response) {
+func (p *feedPage) take(q *pb.ShardChangesRequest, askedAtMs int64, response *pb.Response) {
 	defer p.proceed()
 	place, part := int(q.Shard)-p.cursor.first, response.GetShardChanges()
 	p.asking--
 	p.room.items += int(q.Items) - len(part.GetItems())
 	p.room.bytes += int(q.Bytes) - int(part.GetBytes())
 	if part == nil {
-		p.refusal = response
+		if !p.metGap() {
+			p.refusal = response
+		}
 		p.cursor.places[place] = q.Place.CloneVT() // A read that was given up may still have it.
 		p.cursor.places[place].Backlog = false
 		return
@@ -196,6 +208,10 @@ func (p *feedPage) take(q *pb.ShardChangesRequest, response *pb.Response) {
 	p.bytes += int(part.Bytes)
 	p.spareBytes -= int(part.Bytes)
 	p.cursor.places[place] = part.Place
+	part.Place.Intact = part.Place.Intact && p.upgraded
+	if part.LagMs != nil && !response.Unconfirmed {
+		p.cursor.through[place] = askedAtMs - int64(*part.LagMs)
+	}
 	p.moved = p.moved || !bytes.Equal(appendPlace(nil, q.Place), appendPlace(nil, part.Place))
 	p.undone = p.undone || part.Undone
 	p.unconfirmed = p.unconfirmed || response.Unconfirmed
@@ -224,6 +240,10 @@ func (p *feedPage) keepMoments() {
 func (p *feedPage) endRound() {
 	p.keepMoments()
 	p.rounds.leave(p.account)
+	if p.starting {
+		p.endStart()
+		return
+	}
 	patience := p.wait()
 	if p.refusal != nil {
 		patience = feedPatience // The other region may do better.
@@ -231,6 +251,9 @@ func (p *feedPage) endRound() {
 		patience = max(patience, feedPatience)
 	}
 	switch left := patience - p.elapsed(); {
+	case p.metGap(): // Busy neighbours would otherwise hide it for good. The cursor stays, so their items are not lost.
+		p.spareBytes += p.bytes
+		p.reply(p.refusal)
 	case len(p.items) > 0:
 		p.respond()
 	case left > 0 && !p.mustEnd():
@@ -242,6 +265,22 @@ func (p *feedPage) endRound() {
 	}
 }
 
+// endStart gives no cursor that lacks a place, since that would begin later than its consumer believes.
+func (p *feedPage) endStart() {
+	switch {
+	case !slices.ContainsFunc(p.cursor.places, (*pb.FeedPlace).AwaitsWalk) && p.cursor.spareBytes() >= 0:
+		p.queue, p.refusal = nil, nil
+		p.respond()
+	case p.refusedForGood():
+		p.reply(p.refusal)
+	case p.elapsed() < limits.ReadWait:
+		p.m.After(feedGap, p.awaitRound)
+	default:
+		p.reply(cmp.Or(p.refusal, pb.Errorf(pb.Code_CODE_UNAVAILABLE,
+			"too many shards have writes that are yet to cross the link; try again, or follow a partition").Response()))
+	}
+}
+
 func (p *feedPage) respond() {
 	p.spareBytes += p.bytes
 	if len(p.queue) > 0 {
@@ -249,7 +288,19 @@ func (p *feedPage) respond() {
 	}
 	behind := len(p.queue) > 0 || p.refusal != nil || slices.ContainsFunc(p.cursor.places, resets)
 	p.cursor.drained = !behind && len(p.items) > 0
-	page := &pb.ChangesResponse{Items: p.items, Next: p.cursor.spell(p.q), Behind: behind, Undone: p.undone}
+	page := &pb.ChangesResponse{Items: p.items, Behind: behind, Undone: p.undone, UnixMs: p.m.Wall().UnixMilli()}
+	p.cursor.dated = page.UnixMs
+	page.LagSeconds = lagSeconds(p.cursor.through, page.UnixMs)
+	if p.upgraded {
+		page.Next = p.cursor.spell(p.q, cursorVersion)
+	} else {
+		page.Next = p.cursor.spell(p.q, firstCursorVersion)
+	}
+	for _, place := range p.cursor.places {
+		for _, skipped := range place.Skipped {
+			page.Damaged = append(page.Damaged, skipped.Tenant)
+		}
+	}
 	page.CaughtUp = !behind && !p.expecting && !p.unconfirmed
 	p.reply(&pb.Response{Unconfirmed: p.unconfirmed, Body: &pb.Response_Changes{Changes: page}})
 }

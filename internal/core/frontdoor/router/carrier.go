@@ -4,6 +4,7 @@ import (
 	"tidewell.dev/homeport/internal/core/frontdoor/router/routerpb"
 	"tidewell.dev/homeport/internal/core/shard"
 	"tidewell.dev/homeport/internal/machine"
+	"tidewell.dev/homeport/internal/release"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
@@ -17,6 +18,8 @@ func (c carrier) AskShard(actor string, id uint32, request *pb.Request, reply fu
 func (c carrier) AskOtherRegion(actor string, request *pb.Request, reply func(*pb.Response)) {
 	c.r.remoteView.askOtherRegion(actor, request, reply)
 }
+
+func (c carrier) Level() release.Level { return c.r.Directory.Level() }
 
 func (c carrier) AskGroup(group uint32, actor string, request *pb.Request, reply func(*pb.Response)) {
 	c.r.jobs.askGroup(group, actor, request, reply)

@@ -1,6 +1,7 @@
 package router
 
 import (
+	"tidewell.dev/homeport/internal/core/frontdoor/feed"
 	"tidewell.dev/homeport/internal/core/raft/replica"
 	"tidewell.dev/homeport/internal/core/region/directory"
 	"tidewell.dev/homeport/internal/core/shard"
@@ -29,7 +30,8 @@ type reader struct {
 	relay      *relay
 	remote     *remoteReads
 
-	early map[uint32][]*parked // reads that wait for an entry, by shard
+	early     map[uint32][]*parked // reads that wait for an entry, by shard
+	sightings feed.Sightings
 }
 
 func (r *reader) read(j *job) {
@@ -215,6 +217,9 @@ func (r *reader) considerUnfit(j *job, s *shard.Shard, refusal *pb.Response) {
 // queueRead makes a job's read.
 func (r *reader) queueRead(j *job, s *shard.Shard) {
 	request, found := j.GetRequest(), &finding{}
+	if request.GetShardChanges() != nil {
+		found.completeAt = r.completeAt(s)
+	}
 	done := func() {
 		response, answer := found.response, found.answer
 		response.Unconfirmed = !r.fence.granted(s) || !r.fence.covers(found.terms, r.fence.lease.Standing())
@@ -226,6 +231,10 @@ func (r *reader) queueRead(j *job, s *shard.Shard) {
 			response, answer = pb.Errorf(pb.Code_CODE_NOT_CAUGHT_UP, "%s may have been taken over, so cannot say whose the tenant is; try again, or read in %s",
 				r.region.Name(), r.region.Other().Name()).Response(), reads.Unfit
 		}
+		if response.Unconfirmed {
+			found.completeAt = 0
+		}
+		r.sightings.Date(s.ID, response.GetShardChanges(), found.completeAt, r.m.Now())
 		r.consider(j, s, response, answer)
 	}
 	read := reading{job: j, shard: s, request: request, found: found, done: done, read: func() int {
@@ -245,4 +254,19 @@ type finding struct {
 	response *pb.Response
 	answer   reads.Answer
 	terms    cache.Terms
+	// completeAt is for the change feed.
+	completeAt machine.Instant
+}
+
+// completeAt returns an instant by which neither region had acknowledged a write that the replica lacks, or zero. A
+// region that is deposed acknowledges none.
+func (r *reader) completeAt(s *shard.Shard) machine.Instant {
+	own, lag := s.CurrentAsOf(), r.mirror.Lag(s.ID)
+	switch {
+	case r.fence.lease.Standing().Deposed == r.region.Other():
+		return own
+	case lag >= pb.UnknownLag:
+		return 0
+	}
+	return min(own, r.m.Now().Add(-lag))
 }

@@ -257,6 +257,7 @@ func (w *writer) propose(j *job, s *shard.Shard, ended func(shard.Result)) {
 	switch {
 	case j.compressed != nil:
 		j.compressed.Scope = j.GetRequest().GetScope()
+		j.compressed.By = j.Actor
 		j.compressed.Withheld = j.withheld
 		s.ProposeCommit(j.compressed, done)
 	case screening != nil:

@@ -2,6 +2,7 @@ package status
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 
@@ -49,6 +50,7 @@ func (r *Region) Status(q *pb.StatusRequest, reply func(*pb.Response)) {
 			status.TenantsInTransit, status.TenantsInTransitNames = 0, nil
 		}
 		status.Link.LagSeconds = pb.LagSecondsOf(s.shards)
+		status.LogReachSeconds = logReach(s.shards)
 		status.Link.LagUnknown = !pb.LagKnown(status.Link.LagSeconds)
 		status.Waits = slices.Concat(r.foundingWaits(), s.waits)
 		status.State = r.state(standing, s, status, states)
@@ -104,6 +106,18 @@ func addShard(status *pb.StatusResponse, report *pb.ShardStatus, list bool) {
 	if list {
 		status.Shards = append(status.Shards, report)
 	}
+}
+
+// logReach returns the least reach of the shards that have trimmed their logs, or else the greatest of all.
+func logReach(reports []*pb.ShardStatus) float64 {
+	least, greatest := math.Inf(1), 0.0
+	for _, report := range reports {
+		greatest = max(greatest, report.GetLogReachSeconds())
+		if report.GetLogsTrimmed() {
+			least = min(least, report.LogReachSeconds)
+		}
+	}
+	return min(least, greatest)
 }
 
 // state sums a region up in a word, from how many shards are in each state. No replica is ready of those with none.

@@ -61,6 +61,15 @@ type prover struct {
 // Current reports whether the replica is current at an instant. Safe from any goroutine.
 func (g *Group) Current(now machine.Instant) bool { return int64(now) < g.prover.currentUntil.Load() }
 
+// CurrentAsOf returns an instant by which its group had committed nothing that the replica has yet to apply, or zero.
+// Safe from any goroutine.
+func (g *Group) CurrentAsOf() machine.Instant {
+	if until := machine.Instant(g.prover.currentUntil.Load()); until != 0 {
+		return until.Add(-limits.StaleAfter)
+	}
+	return 0
+}
+
 // Isolated reports whether this node has heard no other that the group is placed on for longer than a busy node is ever silent.
 // One that is really cut off stays current for longer than that, so nobody waits for the verdict.
 func (g *Group) Isolated() bool { return g.aloneFor(peers.LongestHiccup) }

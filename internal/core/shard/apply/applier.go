@@ -105,7 +105,7 @@ func (ap *Applier) command(c *Change, data []byte) {
 	c.AfterFirstRelease = command.AfterFirstRelease || command.AfterSecondRelease
 	c.BeforeThirdRelease = !command.AfterSecondRelease
 	c.Effects.Counted = c.Effects.Counted || command.AfterSecondRelease
-	c.Scope = command.Scope
+	c.Scope, c.by = command.Scope, command.By
 	c.LostDictionaries = command.LostDictionaries
 	c.offered = command.Offered.GetStored()
 	c.stepTenants = int(command.StepTenants)

@@ -43,6 +43,7 @@ type Change struct {
 type CommandContext struct {
 	AfterFirstRelease bool
 	Scope             *pb.TenantScope
+	by                string
 	stepTenants       int
 
 	DefaultMaxBytes uint64

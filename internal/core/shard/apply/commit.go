@@ -87,6 +87,7 @@ func (cm *committer) commit(c *Change, r *pb.CommitRequest, fingerprint uint64, 
 	}
 	entry := &cm.entry
 	entry.Tenant, entry.Ops = r.Tenant, made.Ops
+	entry.By = c.by
 	entry.Asked, entry.Resolves = made.Asked, r.Resolves
 	entry.Numbers = made.Numbers
 	entry.IdempotencyKey, entry.Fingerprint = r.GetIdempotencyKey(), fingerprint

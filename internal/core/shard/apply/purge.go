@@ -7,6 +7,8 @@ import (
 
 	"tidewell.dev/homeport/internal/core/shard/keyspace"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
+	"tidewell.dev/homeport/internal/limits"
+	"tidewell.dev/homeport/internal/release"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
@@ -183,8 +185,14 @@ func (c *Change) adoptLeftovers(survivor *shardpb.State) {
 // trimmed, but no later than longestAfterPurge. Each replica then rids its files of all that it has deleted
 // (replica/purge.go).
 
-// longestAfterPurge leaves the other half of the hour that is promised for the files.
-const longestAfterPurge = 30 * time.Minute
+// longestAfterPurge is how long consumers have to read the other tenants' entries. A purge waits no longer for logs
+// that are kept for a day than for those that are kept briefly. Below feature level 4 it waited half an hour.
+func (c *Change) longestAfterPurge() time.Duration {
+	if c.Allows(release.Rolling) {
+		return limits.BriefRetention
+	}
+	return 30 * time.Minute
+}
 
 // purgeLogsLater notes where the logs end. Each run ends there too, since a run goes only with its last entry.
 func (l *logStore) purgeLogsLater(c *Change) {
@@ -202,7 +210,7 @@ func (ap *Applier) purgeLogs(c *Change) {
 	a, state := c.ShardState, c.State
 	for len(state.LogPurges) > 0 {
 		next := state.LogPurges[0]
-		if state.AgeMs >= next.AgeMs+uint64(longestAfterPurge.Milliseconds()) {
+		if state.AgeMs >= next.AgeMs+uint64(c.longestAfterPurge().Milliseconds()) {
 			ap.logs.trim(c, c.Here, min(keyspace.EndOf(next.Through, c.Here), ap.undos.unneeded(c)))
 			ap.logs.trim(c, c.Here.Other(), keyspace.EndOf(next.Through, c.Here.Other()))
 		}

@@ -7,6 +7,7 @@ import (
 
 	"tidewell.dev/homeport/internal/core/shard/cache"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
+	"tidewell.dev/homeport/internal/release"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
@@ -28,6 +29,9 @@ func (ap *Applier) tick(c *Change, t *shardpb.Tick) {
 	}
 	for len(state.Milestones) > 1 && expired(state.Milestones[1]) {
 		state.Milestones = state.Milestones[1:]
+	}
+	for len(state.Milestones) > mostMilestones && c.Allows(release.Rolling) {
+		state.Milestones = withoutClosest(state.Milestones, t)
 	}
 
 	ap.undos.dropUndos(c)
@@ -87,6 +91,26 @@ func (c *Change) addMilestone(grownBytes uint64) (logged uint64) {
 		}
 	}
 	return m.LoggedBytes
+}
+
+// mostMilestones keeps the state small, though the logs reach back thousands of ticks. They are then trimmed in steps
+// of at most about a thirtieth of their retention, and of their window.
+const mostMilestones = 64
+
+// withoutClosest drops the milestone whose neighbours are closest, by age and by bytes.
+func withoutClosest(milestones []*shardpb.Milestone, t *shardpb.Tick) []*shardpb.Milestone {
+	step := func(i int) float64 {
+		before, after := milestones[i-1], milestones[i+1]
+		return max(float64(after.AgeMs-before.AgeMs)/float64(max(t.RetentionMs, 1)),
+			float64(after.LoggedBytes-before.LoggedBytes)/float64(max(t.WindowBytes, 1)))
+	}
+	closest := 1
+	for i := 2; i < len(milestones)-1; i++ {
+		if step(i) < step(closest) {
+			closest = i
+		}
+	}
+	return slices.Concat(milestones[:closest], milestones[closest+1:])
 }
 
 // trim does nothing in a reassembled state, since the other region is known to have only what the checkpoints had

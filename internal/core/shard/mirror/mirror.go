@@ -41,6 +41,8 @@ const (
 type Config struct {
 	// Retention is the replay window.
 	Retention time.Duration
+	// RetentionBeforeUpgrade holds below feature level 4, where a long one makes each shard's state large.
+	RetentionBeforeUpgrade time.Duration
 	// BudgetBytes is the disk that this node's outboxes may take for the sake of a deposed region.
 	BudgetBytes uint64
 	// WindowBytes is what the node's streams together may have in flight, though each may always have a little.
@@ -216,6 +218,7 @@ func (mr *Mirror) Report(sh *shard.Shard) *pb.ShardStatus {
 	report.CatchUpSeconds = mr.catchUpTime(sh.ID).Seconds()
 	report.DrainingSeconds = mr.replicas[sh.ID].draining(mr.m.Now()).Seconds()
 	if s := mr.stream(sh.ID); s != nil {
+		s.reportLogReach(report)
 		report.Linked = s.heardWithin(limits.PeerShardLostAfter)
 		report.BacklogEvents = a.Outbox.End - min(s.delivered, a.Outbox.End)
 		report.MissingEvents = s.missing()

@@ -6,6 +6,8 @@ import (
 
 	"tidewell.dev/homeport/internal/limits"
 	"tidewell.dev/homeport/internal/machine"
+	"tidewell.dev/homeport/internal/release"
+	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
 // A backlog takes room as it arrives, and gives most of it back later: a tick trims the inbox, and a checkpoint frees that.
@@ -66,13 +68,28 @@ func (mr *Mirror) keepRoomForHeal(lent int64) {
 }
 
 // retention returns how long the logs keep what both regions have. That gives way to a backlog or a rejoin which waits
-// for room.
-func (mr *Mirror) retention() time.Duration {
+// for room, and to clients' writes well before any is refused.
+func (s *stream) retention() time.Duration {
+	mr := s.mirror
 	waits := func(s *stream) bool { return s.holding() && s.awaitsRoom() }
 	if mr.rejoinNeedsRoom() || slices.ContainsFunc(mr.streams, waits) {
 		return 0
 	}
+	if s.shard.Level() < release.Rolling {
+		return mr.config.RetentionBeforeUpgrade
+	}
+	if space := s.shard.Space(); space.Room.Writes < 2*space.Kept {
+		return min(mr.config.Retention, limits.BriefRetention)
+	}
 	return mr.config.Retention
+}
+
+func (s *stream) reportLogReach(report *pb.ShardStatus) {
+	if s.shard.Level() >= release.Rolling {
+		reach, trimmed := s.shard.LogReach()
+		reach += min(s.m.Now().Sub(s.ticked), tickPeriod)
+		report.LogReachSeconds, report.LogsTrimmed = reach.Seconds(), trimmed
+	}
 }
 
 func (s *stream) tickDue() bool {

@@ -317,7 +317,7 @@ func (s *stream) tick() {
 	elapsed := min(now.Sub(s.ticked), max(longestTick, s.mirror.config.LongestTick))
 	tick := &shardpb.Tick{
 		Term: a.Term, ElapsedMs: uint64(elapsed.Milliseconds()),
-		RetentionMs: uint64(s.mirror.retention().Milliseconds()),
+		RetentionMs: uint64(s.retention().Milliseconds()),
 		Delivered:   s.delivered,
 		OutboxLost:  s.outboxLost(),
 	}

@@ -5,6 +5,7 @@ import (
 	"tidewell.dev/homeport/internal/core/shard/keyspace"
 	"tidewell.dev/homeport/internal/core/shard/ownership"
 	"tidewell.dev/homeport/internal/limits"
+	"tidewell.dev/homeport/internal/release"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
@@ -14,11 +15,13 @@ import (
 //
 //  1. The logs are followed in an order that keeps each tenant's (feed_logs.go, apply/entry.go).
 //  2. Nothing is shown before it is safe from a failover: both regions have it, or it is a survivor's.
-//  3. Where the logs do not lead on, a walk gives every tenant a reset, as of the place (feed_walk.go).
+//  3. Where the logs do not lead on, a walk gives a reset, as of the place, to every tenant that the consumer may
+//     not have as it is (feed_walk.go).
 //  4. A place counts only while its entries are in force. Two logs that share an entry share all before it, and a
 //     takeover strands all that follows its fork offset. So those two entries stand for all that the consumer has had.
 //
-// A tenant whose records cannot be read is left out until they can (feed_damage.go).
+// A tenant whose records cannot be read is left out until they can (feed_damage.go). An archive is told more
+// than other consumers (feed_archive.go).
 
 var bothLogs = [...]pb.Region{pb.East, pb.West}
 
@@ -33,6 +36,8 @@ type feeding struct {
 	work apply.Page
 	// heldUp says that a log waits for the walk to finish a tenant.
 	heldUp bool
+	// metGap says that a reset is due for writes that the logs no longer have.
+	metGap bool
 }
 
 const (
@@ -57,9 +62,16 @@ func (r *Reading) readChanges(q *pb.ShardChangesRequest, scope *pb.TenantScope) 
 	case fate != ownership.Served:
 		f.place = f.place.Retreat()
 		f.stop(pb.FeedStop_FEED_STOP_MORE)
+	case q.FromNow:
+		f.beginAtEnds()
 	case !q.IsProbe():
 		f.advance()
 	}
+	if f.metGap && q.FailOnGap {
+		return pb.Errorf(pb.Code_CODE_TRIMMED, "the logs of shard %d no longer have all the writes after this cursor; "+
+			"send it without gap=fail to get resets in their place, or begin again with from=now", r.shard.ID).Response()
+	}
+	f.place.Intact = f.place.Intact && r.Allows(release.Rolling)
 	if q.Impatient && len(f.part.Items) == 0 && f.part.Stop == pb.FeedStop_FEED_STOP_CAUGHT_UP {
 		r.preferLeader()
 	}
@@ -79,8 +91,40 @@ func (f *feeding) advance() {
 	if p := f.place; p.At.Covers(p.ReliesOn) {
 		p.ReliesOn = nil
 	}
+	f.settle()
+}
+
+// settle completes a place that has moved.
+func (f *feeding) settle() {
 	f.noteShown()
 	f.place.Check = f.checkOf(f.reach)
+	if f.Allows(release.Rolling) {
+		f.part.Ends, _ = f.ends()
+	}
+}
+
+// ends returns the last entries in force, and the last of those that are safe.
+func (f *feeding) ends() (ends, safe *pb.LogOffsets) {
+	ends, safe = &pb.LogOffsets{}, &pb.LogOffsets{}
+	for _, origin := range bothLogs {
+		log := f.View.Log(origin)
+		ends.Raise(origin, lastInForce(log, log.End))
+		safe.Raise(origin, lastInForce(log, f.safeThrough(origin)))
+	}
+	return ends, safe
+}
+
+// beginAtEnds begins a place for from=now, as a walk would but with no resets. Asked again, it only notes how much of
+// that has become safe. The leader has every write that the region has acknowledged.
+func (f *feeding) beginAtEnds() {
+	if f.place.At == nil {
+		f.place.At, f.place.Shown = f.ends()
+		f.preferLeader()
+	}
+	f.settle()
+	if f.place.Shown != nil {
+		f.stop(pb.FeedStop_FEED_STOP_CROSSING)
+	}
 }
 
 // noteShown keeps Shown, until the place itself is safe.
@@ -174,7 +218,7 @@ func (f *feeding) hasRoom(items, bytes int) bool {
 func (f *feeding) give(items ...*pb.Change) bool {
 	bytes := 0
 	for _, c := range items {
-		bytes += c.SizeVT() + limits.DecodedItemBytes*(1+len(c.Ops))
+		bytes += c.SizeVT() + limits.DecodedItemBytes*(1+len(c.Ops)+len(c.Tenants))
 	}
 	if !f.hasRoom(len(items), bytes) {
 		return f.stop(pb.FeedStop_FEED_STOP_FULL)

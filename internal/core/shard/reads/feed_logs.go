@@ -3,9 +3,11 @@ package reads
 import (
 	"math/bits"
 
+	"tidewell.dev/homeport/internal/core/shard/ledger"
 	"tidewell.dev/homeport/internal/core/shard/ownership"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 	"tidewell.dev/homeport/internal/core/storage/compression"
+	"tidewell.dev/homeport/internal/release"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
@@ -35,7 +37,7 @@ func (f *feeding) followLogs() {
 
 // skipQuietLogs spares the consumer of one tenant the reading of its neighbours' entries, if it has had all its own.
 func (f *feeding) skipQuietLogs() bool {
-	if f.q.Tenant == "" || f.outrun(pb.East) || f.outrun(pb.West) {
+	if f.q.Tenant == "" || f.q.ForArchive || f.outrun(pb.East) || f.outrun(pb.West) {
 		return false
 	}
 	t := f.StoredRow(f.q.Tenant)
@@ -130,18 +132,23 @@ func (f *feeding) awaits(origin pb.Region, offset uint64) bool {
 
 // pass gives an entry's item, if it has one, and reports whether the place may move past it.
 func (f *feeding) pass(origin pb.Region, offset uint64, e *shardpb.Entry, raw []byte) bool {
-	item := changeOf(e)
+	item := f.changeOf(e)
 	switch {
-	case item == nil || !f.wants(item.Tenant):
+	case item == nil:
+		return !f.q.ForArchive || f.passSettings(e)
+	case !f.wants(item.Tenant):
 		return true
 	case f.awaitsReset(item.Tenant):
 		return f.passBeforeReset(item, putOffWrite{f.View.Position(origin, offset), raw})
 	case item.Kind != pb.ChangeDeleted && f.isSkipped(item.Tenant):
 		return true
+	case item.Kind == pb.ChangeReset && f.q.ForArchive:
+		f.describeCreation(item, f.View.Position(origin, offset), e)
+		return f.give(item)
 	case item.Kind != pb.ChangeWrite:
 		return f.give(item)
 	case f.wasDeleted(e):
-		return f.passDeleted(e.Tenant)
+		return f.passDeleted(e.Tenant) && (!f.q.ForArchive || f.giveErased(item))
 	}
 	return f.giveWrite(f.View.Position(origin, offset), item)
 }
@@ -171,17 +178,25 @@ func (f *feeding) giveWrite(at ownership.Position, item *pb.Change) bool {
 }
 
 // changeOf returns nil for an entry that changes no record. A write's documents are still compressed.
-func changeOf(e *shardpb.Entry) *pb.Change {
+func (f *feeding) changeOf(e *shardpb.Entry) (item *pb.Change) {
 	switch e.Kind {
 	case shardpb.Kind_KIND_WRITE:
-		return &pb.Change{Kind: pb.ChangeWrite, Tenant: e.Tenant, Epoch: e.Epoch, Seq: e.Seq, Ops: e.Ops}
+		item = &pb.Change{Kind: pb.ChangeWrite, Tenant: e.Tenant, Epoch: e.Epoch, Seq: e.Seq, Ops: e.Ops}
 	case shardpb.Kind_KIND_CREATION:
-		return &pb.Change{Kind: pb.ChangeReset, Tenant: e.Handovers[0].Tenant}
+		item = &pb.Change{Kind: pb.ChangeReset, Tenant: e.Handovers[0].Tenant}
 	case shardpb.Kind_KIND_DELETION:
-		return &pb.Change{Kind: pb.ChangeDeleted, Tenant: e.Tenant}
+		item = &pb.Change{Kind: pb.ChangeDeleted, Tenant: e.Tenant}
 	default:
 		return nil
 	}
+	if !f.Allows(release.Rolling) {
+		return item
+	}
+	item.UnixMs, item.By = e.UnixMs, e.By
+	if item.Kind == pb.ChangeWrite && len(e.Resolutions) > 0 && e.Resolutions[0].State == ledger.Replayed {
+		item.By, item.ReplayOf = e.Resolutions[0].Actor, ledger.IDSpelling.EncodeToString(e.Resolutions[0].Item)
+	}
+	return item
 }
 
 // passDeleted leaves out a write whose tenant has since been deleted. If a takeover undid the deletion, the consumer

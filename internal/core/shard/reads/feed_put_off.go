@@ -50,7 +50,7 @@ func (f *feeding) givePutOff() bool {
 		}
 		e := &shardpb.Entry{}
 		f.Check(e.UnmarshalVTUnsafe(write.entry))
-		if !f.giveWrite(write.at, changeOf(e)) {
+		if !f.giveWrite(write.at, f.changeOf(e)) {
 			return false
 		}
 		w.Seq++

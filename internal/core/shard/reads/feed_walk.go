@@ -7,6 +7,7 @@ import (
 	"tidewell.dev/homeport/internal/core/shard/keyspace"
 	"tidewell.dev/homeport/internal/core/shard/ownership"
 	"tidewell.dev/homeport/internal/core/shard/schema"
+	"tidewell.dev/homeport/internal/core/shard/shardpb"
 	"tidewell.dev/homeport/internal/limits"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
@@ -31,6 +32,7 @@ func (f *feeding) fallBehind() {
 		p.Shown = &pb.LogOffsets{East: f.reach(pb.East), West: f.reach(pb.West)}
 	}
 	f.place = p.Retreat()
+	f.metGap = f.metGap || !f.place.Intact // Otherwise the walk finds out whether anything was missed.
 }
 
 func (f *feeding) beginWalkIfDue() {
@@ -54,12 +56,8 @@ func (f *feeding) beginWalkIfDue() {
 // beginWalk goes to the logs' ends, since no earlier pair of entries is known to keep every tenant's order. A failover
 // may strand one of those. That undoes nothing that was shown, so the place notes where to go back to.
 func (f *feeding) beginWalk() {
-	p, ends, safe := f.place, &pb.LogOffsets{}, &pb.LogOffsets{}
-	for _, origin := range bothLogs {
-		log := f.View.Log(origin)
-		ends.Raise(origin, lastInForce(log, log.End))
-		safe.Raise(origin, lastInForce(log, f.safeThrough(origin)))
-	}
+	p := f.place
+	ends, safe := f.ends()
 	p.Walk = &pb.FeedWalk{Since: cmp.Or(p.At, safe)}
 	p.Shown = p.Walk.Since.CloneVT()
 	p.At, p.Stale = ends, false
@@ -114,7 +112,7 @@ func (f *feeding) walkOn() bool {
 	case !found:
 		f.part.Undone = f.part.Undone || p.Undone
 		p.Undone = p.Undone && !w.OfLedger && f.q.Tenant == ""
-		p.Walk = nil
+		p.Walk, p.Intact = nil, false
 		f.beginWalkIfDue()
 		return true
 	case !f.work.Take(0):
@@ -176,7 +174,10 @@ func (f *feeding) visit(name string) bool {
 	case w.OfLedger:
 		f.relyOn(d.Origin, d.Offset)
 		return true
+	case f.isUnchanged(t, d):
+		return !f.q.ForArchive || !t.Live() || f.giveSettings(name, t)
 	}
+	f.metGap = f.metGap || f.place.Intact
 	// Whatever was given or held for the name, the logs must first pass its last deletion. That begins the name again.
 	if d != nil && !f.reached(d.Origin, d.Offset) {
 		forgetSnapshot(w)
@@ -190,6 +191,14 @@ func (f *feeding) visit(name string) bool {
 		}
 	}
 	return !t.Live() || f.Err == nil && f.reset(t)
+}
+
+// isUnchanged reports whether the consumer has a name as it is: it had every tenant where the walk began from, and
+// nothing has been done to this one since. Any later write comes from the logs, once the walk has passed the name.
+func (f *feeding) isUnchanged(t *keyspace.Row, d *shardpb.Deletion) bool {
+	since := f.place.Walk.Since
+	return f.place.Intact && (d == nil || d.Offset <= since.Of(d.Origin)) &&
+		(!t.Live() || t.LastOffset <= since.Of(t.LastOrigin))
 }
 
 // reached reports whether the place has passed an entry, and that may be shown.
@@ -232,7 +241,7 @@ func (f *feeding) reset(t *keyspace.Row) bool {
 	if p, _ := ownership.ParseToken(w.Tenant, shown.Token); !f.reached(p.Origin, p.Offset) {
 		return f.stop(pb.FeedStop_FEED_STOP_MORE) // It was written just now.
 	}
-	if !f.give(resetItems(w, shown)...) {
+	if !f.give(f.resetItems(t, shown)...) {
 		return false
 	}
 	w.Moment, w.Seq = shown.Moment, shown.Seq
@@ -244,9 +253,13 @@ func (f *feeding) reset(t *keyspace.Row) bool {
 	return f.givePutOff()
 }
 
-func resetItems(w *pb.FeedWalk, shown *pb.SnapshotResponse) (items []*pb.Change) {
+func (f *feeding) resetItems(t *keyspace.Row, shown *pb.SnapshotResponse) (items []*pb.Change) {
+	w := f.place.Walk
 	if !w.GaveReset {
 		items = append(items, &pb.Change{Kind: pb.ChangeReset, Tenant: w.Tenant, Seq: shown.Seq})
+	}
+	if !w.GaveReset && f.q.ForArchive {
+		f.describeReset(items[0], t, shown)
 	}
 	if len(shown.Ops) > 0 {
 		items = append(items, &pb.Change{Kind: pb.ChangeRecords, Tenant: w.Tenant, Ops: shown.Ops})

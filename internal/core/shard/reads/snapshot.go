@@ -11,6 +11,7 @@ import (
 	"tidewell.dev/homeport/internal/core/storage"
 	"tidewell.dev/homeport/internal/core/storage/engine"
 	"tidewell.dev/homeport/internal/limits"
+	"tidewell.dev/homeport/internal/release"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
@@ -139,6 +140,9 @@ func (r *Reading) beginSnapshot(q snapshotAsked, read pageAt) *pb.Error {
 
 func (r *Reading) pageOfSnapshot(q *pb.SnapshotRequest, store *storage.Snapshot, shown *keyspace.Row) *pb.SnapshotResponse {
 	answer := &pb.SnapshotResponse{Token: r.token(q.Tenant, shown), Epoch: shown.Epoch, Seq: shown.Seq}
+	if r.Allows(release.Rolling) {
+		answer.Records = uint64(shown.Size.Records)
+	}
 	room := apply.Page{Items: int(cmp.Or(q.Limit, limits.SnapshotPageItems)), Bytes: limits.PageBytes}
 	skip := len(r.Record(q.Tenant, ""))
 	start, end := r.Record(q.Tenant, q.GetStart()), r.Record(q.Tenant, cmp.Or(q.GetEnd(), "\xff"))

@@ -257,7 +257,9 @@ type Command struct {
 	// Of the history that it was proposed in. Only a rescue reads it. See replica.Group.RestartID.
 	RestartId uint32 `protobuf:"fixed32,470,opt,name=restart_id,json=restartId,proto3" json:"restart_id,omitempty"`
 	// The most tenants that a step of a failback hands over. See handover_steps.go. Release 0.1.0 had no limit.
-	StepTenants   uint32 `protobuf:"varint,620,opt,name=step_tenants,json=stepTenants,proto3" json:"step_tenants,omitempty"`
+	StepTenants uint32 `protobuf:"varint,620,opt,name=step_tenants,json=stepTenants,proto3" json:"step_tenants,omitempty"`
+	// Of a commit, from feature level 4 on: the name of its credential.
+	By            string `protobuf:"bytes,63,opt,name=by,proto3" json:"by,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -793,6 +795,13 @@ func (x *Command) GetStepTenants() uint32 {
 		return x.StepTenants
 	}
 	return 0
+}
+
+func (x *Command) GetBy() string {
+	if x != nil {
+		return x.By
+	}
+	return ""
 }
 
 type isCommand_Body interface {
@@ -3444,7 +3453,9 @@ type Entry struct {
 	// Of a takeover that leaves its tenants to be claimed.
 	ClaimRule *ClaimRule `protobuf:"bytes,620,opt,name=claim_rule,json=claimRule,proto3" json:"claim_rule,omitempty"`
 	// Of such a takeover, and of a claim.
-	Claims        *Claims `protobuf:"bytes,621,opt,name=claims,proto3" json:"claims,omitempty"`
+	Claims *Claims `protobuf:"bytes,621,opt,name=claims,proto3" json:"claims,omitempty"`
+	// Of a client's write: as in its Command. A replay's author is in its first resolution.
+	By            string `protobuf:"bytes,63,opt,name=by,proto3" json:"by,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3841,6 +3852,13 @@ func (x *Entry) GetClaims() *Claims {
 		return x.Claims
 	}
 	return nil
+}
+
+func (x *Entry) GetBy() string {
+	if x != nil {
+		return x.By
+	}
+	return ""
 }
 
 // Identity tells the tenants of one name apart. See scope.go.
@@ -8226,7 +8244,7 @@ var File_internal_core_shard_shardpb_shard_proto protoreflect.FileDescriptor
 
 const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\n" +
-	"'internal/core/shard/shardpb/shard.proto\x12\x0ehomeport.shard\x1a-internal/core/shard/ownership/ownership.proto\x1a\x16homeportv1/admin.proto\x1a\x15homeportv1/data.proto\x1a\x19homeportv1/homeport.proto\"\xbc\x17\n" +
+	"'internal/core/shard/shardpb/shard.proto\x12\x0ehomeport.shard\x1a-internal/core/shard/ownership/ownership.proto\x1a\x16homeportv1/admin.proto\x1a\x15homeportv1/data.proto\x1a\x19homeportv1/homeport.proto\"\xcc\x17\n" +
 	"\aCommand\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x17\n" +
 	"\aunix_ms\x18\x02 \x01(\x03R\x06unixMs\x124\n" +
@@ -8295,7 +8313,8 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\x0fcalendar_agreed\x18\xca\x03 \x01(\bR\x0ecalendarAgreed\x12\x1e\n" +
 	"\n" +
 	"restart_id\x18\xd6\x03 \x01(\aR\trestartId\x12\"\n" +
-	"\fstep_tenants\x18\xec\x04 \x01(\rR\vstepTenantsB\x06\n" +
+	"\fstep_tenants\x18\xec\x04 \x01(\rR\vstepTenants\x12\x0e\n" +
+	"\x02by\x18? \x01(\tR\x02byB\x06\n" +
 	"\x04body\"G\n" +
 	"\n" +
 	"TimePassed\x12\x1c\n" +
@@ -8504,7 +8523,7 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\tLostValue\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\rR\x04size\x12\x10\n" +
-	"\x03crc\x18\x03 \x01(\aR\x03crc\"\xaf\x10\n" +
+	"\x03crc\x18\x03 \x01(\aR\x03crc\"\xbf\x10\n" +
 	"\x05Entry\x12(\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x14.homeport.shard.KindR\x04kind\x12\x17\n" +
 	"\aunix_ms\x18\x02 \x01(\x03R\x06unixMs\x12\x16\n" +
@@ -8566,7 +8585,8 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\bdeferred\x18\x9d\x03 \x03(\v2\x14.homeport.shard.ItemR\bdeferred\x129\n" +
 	"\n" +
 	"claim_rule\x18\xec\x04 \x01(\v2\x19.homeport.shard.ClaimRuleR\tclaimRule\x12/\n" +
-	"\x06claims\x18\xed\x04 \x01(\v2\x16.homeport.shard.ClaimsR\x06claimsB\f\n" +
+	"\x06claims\x18\xed\x04 \x01(\v2\x16.homeport.shard.ClaimsR\x06claims\x12\x0e\n" +
+	"\x02by\x18? \x01(\tR\x02byB\f\n" +
 	"\n" +
 	"_max_bytesB\x10\n" +
 	"\x0e_was_max_bytes\"Z\n" +

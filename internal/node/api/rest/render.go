@@ -22,7 +22,7 @@ var (
 	renamed = map[protoreflect.FullName]string{"homeport.v1.Tenant.name": "tenant"}
 	hidden  = set("Credential.secret_hash", "Credential.tenant_creation", "Tenant.creation", "Tenant.numbers",
 		"Operation.creation", "Tenant.first_epoch", "Credential.tenant_first_epoch", "Operation.first_epoch",
-		"StatusResponse.boot_ids")
+		"StatusResponse.boot_ids", "Change.tenants", "ChangesResponse.unix_ms")
 	// omittedIfEmpty are fields that only some answers have.
 	omittedIfEmpty = set("Done.provisional", "Tenant.history", "CommitResponse.etag", "Credential.tenant", "DigestResponse.by_tenant",
 		"StatusResponse.shards", "StrandedWrite.resolved_by", "StrandedWrite.resolved_unix_ms", "StrandedWrite.before_unknown",
@@ -33,7 +33,8 @@ var (
 		"GetResponse.unconfirmed", "GetManyResponse.unconfirmed", "ListResponse.unconfirmed", "Tenant.unconfirmed",
 		"ReadLogResponse.unconfirmed", "ChangesResponse.unconfirmed", "Error.unconfirmed", "DigestResponse.unconfirmed",
 		"Operation.purged", "LogEntry.erased", "DigestResponse.differing_replicas", "DigestResponse.unread_replicas",
-		"Change.epoch", "Change.seq", "Change.token", "Change.ops",
+		"Change.epoch", "Change.seq", "Change.token", "Change.ops", "Change.unix_ms", "Change.by", "Change.replay_of",
+		"ChangesResponse.damaged",
 		"Record.value", "Record.etag", "Record.absent",
 		"StrandedWrite.resolves", "StrandedSummary.unjudged", "StrandedSummary.superseded",
 		"Operation.conflicting", "Operation.tenant", "Tenant.token",

@@ -18,6 +18,10 @@ var (
 	feedTenantParameter = inQuery("tenant", "Only this tenant's changes.", nameSchema("acme"))
 	partitionParameter  = inQuery("partition", "`I/N`: only one of N parts of the tenants. I is from 0 to N-1.",
 		&huma.Schema{Type: "string", Pattern: `^[0-9]+/[0-9]+$`, Examples: []any{"0/4"}})
+	fromParameter = inQuery("from", "Without a cursor: give no resets, and only later writes. The first page is empty.",
+		&huma.Schema{Type: "string", Enum: []any{"now"}})
+	gapParameter = inQuery("gap", "`fail` answers `trimmed` in place of a reset for writes that the logs no longer have.",
+		&huma.Schema{Type: "string", Enum: []any{"reset", "fail"}})
 	feedWaitParameter = inQuery("wait", "How long to wait for an item, such as `5s`. More than 30 s counts as 30 s.",
 		waitParameter.Schema)
 	feedLimitParameter = inQuery("limit", "The most items in the page. Any page may be short.", limitParameter.Schema)
@@ -28,7 +32,8 @@ func changesRoute() *route {
 		method: "GET", path: "/v1/changes", id: "readChanges",
 		summary: "Read the change feed. Whoever applies every item in order ends with exactly the store's records.",
 		parameters: []*parameter{
-			feedCursorParameter, feedTenantParameter, partitionParameter, feedWaitParameter, feedLimitParameter,
+			feedCursorParameter, feedTenantParameter, partitionParameter, fromParameter, gapParameter,
+			feedWaitParameter, feedLimitParameter,
 		},
 		gives:   ok(withHeaders(message(&pb.ChangesResponse{}), unconfirmedHeader, answeredByHeader)),
 		request: readChanges,
@@ -40,6 +45,7 @@ func readChanges(in *input) *pb.Request {
 	q := &pb.ChangesRequest{
 		Cursor: in.text(feedCursorParameter), Tenant: pb.NilIfEmpty(in.text(feedTenantParameter)),
 		WaitMs: in.waitMs(), Limit: in.limit(),
+		FromNow: in.choice(fromParameter) == "now", FailOnGap: in.choice(gapParameter) == "fail",
 	}
 	if partition := in.text(partitionParameter); partition != "" {
 		var err error
@@ -55,7 +61,7 @@ func answerChanges(w http.ResponseWriter, _ *input, response *pb.Response) {
 	page := response.GetChanges()
 	size := page.SizeVT() + 100
 	for _, c := range page.Items {
-		size += 80 + 20*len(c.Ops)
+		size += 120 + 20*len(c.Ops)
 	}
 	respondJSON(w, http.StatusOK, appendMessage(make([]byte, 0, size), page.ProtoReflect()))
 }
@@ -70,6 +76,13 @@ func appendChange(b []byte, c *pb.Change) []byte {
 	if c.Kind == pb.ChangeWrite {
 		b = strconv.AppendUint(append(b, `,"epoch":`...), c.Epoch, 10)
 		b = appendString(append(b, `,"token":`...), c.Token)
+		b = appendString(append(b, `,"by":`...), c.By)
+	}
+	if c.UnixMs != 0 {
+		b = strconv.AppendInt(append(b, `,"unix_ms":`...), c.UnixMs, 10)
+	}
+	if c.ReplayOf != "" {
+		b = appendString(append(b, `,"replay_of":`...), c.ReplayOf)
 	}
 	if c.Kind == pb.ChangeWrite || c.Kind == pb.ChangeRecords {
 		b = append(b, `,"ops":[`...)

@@ -456,6 +456,8 @@ class ShardStatus(TypedDict):
     lag_seconds: float
     leader: str
     linked: bool
+    log_reach_seconds: float
+    logs_trimmed: bool
     losses_open: int
     missing_events: int
     raft_term: int
@@ -630,18 +632,23 @@ class Wait(TypedDict):
 
 
 class Change(TypedDict):
+    by: NotRequired[str]
     epoch: NotRequired[int]
     kind: Literal["reset", "records", "write", "deleted"]
     ops: NotRequired[list[Op]]
+    replay_of: NotRequired[str]
     seq: NotRequired[int]
     tenant: str
     token: NotRequired[str]
+    unix_ms: NotRequired[int]
 
 
 class ChangesResponse(TypedDict):
     behind: bool
     caught_up: bool
+    damaged: NotRequired[list[str]]
     items: list[Change]
+    lag_seconds: float
     next: str
     unconfirmed: NotRequired[bool]
     undone: bool
@@ -754,6 +761,7 @@ class StatusResponse(TypedDict):
     deposed: Literal["east", "west"] | None
     history: str
     link: Link
+    log_reach_seconds: float
     losses_open: int
     nodes_silent: list[str]
     nodes_unused: list[str]
