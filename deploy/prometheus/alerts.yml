@@ -181,3 +181,18 @@ groups:
         annotations:
           summary: "The certificate of {{ $labels.instance }} ends within 30 days."
           runbook: docs/runbooks/certificates.md
+
+      - alert: HomeportArchiveBehind
+        expr: homeport_archive_lag_seconds > 60 or up{job="homeport-archive"} == 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The archive at {{ $labels.instance }} is down or behind, so the latest writes cannot be restored."
+          runbook: docs/runbooks/bad-deploy.md
+
+      - alert: HomeportArchiveFlawed
+        expr: increase(homeport_archive_gaps_total[1h]) > 0 or increase(homeport_archive_failures_total[1h]) > 0 or homeport_archive_damaged_tenants > 0
+        labels: {severity: ticket}
+        annotations:
+          summary: "The archive at {{ $labels.instance }} has a gap, or has met a fault in its folder."
+          runbook: docs/runbooks/bad-deploy.md

@@ -267,3 +267,23 @@ tests:
         exp_alerts:
           - exp_labels: {severity: ticket, site: east, instance: e0}
             exp_annotations: {summary: "The certificate of e0 ends within 30 days.", runbook: docs/runbooks/certificates.md}
+
+  - name: an archive falls behind, and then has a gap
+    interval: 1m
+    input_series:
+      - {series: 'homeport_archive_lag_seconds{job="homeport-archive",instance="a"}', values: 2x4 2+60x10 2x10}
+      - {series: 'homeport_archive_gaps_total{job="homeport-archive",instance="a"}', values: 0x15 3x10}
+    alert_rule_test:
+      - {eval_time: 4m, alertname: HomeportArchiveBehind}
+      - {eval_time: 14m, alertname: HomeportArchiveFlawed}
+      - eval_time: 14m
+        alertname: HomeportArchiveBehind
+        exp_alerts:
+          - exp_labels: {severity: ticket, job: homeport-archive, instance: a}
+            exp_annotations: {summary: "The archive at a is down or behind, so the latest writes cannot be restored.", runbook: docs/runbooks/bad-deploy.md}
+      - {eval_time: 20m, alertname: HomeportArchiveBehind}
+      - eval_time: 20m
+        alertname: HomeportArchiveFlawed
+        exp_alerts:
+          - exp_labels: {severity: ticket, job: homeport-archive, instance: a}
+            exp_annotations: {summary: "The archive at a has a gap, or has met a fault in its folder.", runbook: docs/runbooks/bad-deploy.md}

@@ -34,3 +34,8 @@ scrape_configs:
         regex: homeport_(request.*)
         target_label: __name__
         replacement: homeport_gateway_$1
+
+  # The address that `homeport backup --follow` was given with --metrics.
+  - job_name: homeport-archive
+    static_configs:
+      - targets: [10.0.3.20:7190]

@@ -37,7 +37,8 @@ In an incident, start with "homeport status": it says what is wrong and what to 
 	group(root, "Operate it:",
 		admin.StatusCommand(), recovery.RecoverCommand(), admin.TenantCommand(), admin.MoveCommand(), recovery.FailoverCommand(), recovery.FailbackCommand(),
 		recovery.VouchCommand(), admin.OperationsCommand(), ledger.TakeoversCommand(), ledger.LossesCommand(), ledger.StrandedCommand(), admin.VerifyCommand(),
-		admin.CredentialCommand(), admin.AuditCommand(), backup.BackupCommand(), backup.RestoreCommand(), serve.RehearseCommand(),
+		admin.CredentialCommand(), admin.AuditCommand(), backup.BackupCommand(), backup.RestoreCommand(), backup.HistoryCommand(),
+		serve.RehearseCommand(),
 		admin.ShardCommand(), admin.UpgradeCommand(), admin.VersionCommand())
 
 	group(root, "Read and write:",

@@ -40,3 +40,9 @@ func TestABackupGoesToAMountedBucket(t *testing.T) {
 		t.Errorf("the backup has %s", said)
 	}
 }
+
+func TestAnArchiveGoesToAMountedBucket(t *testing.T) {
+	t.Parallel()
+	dir := bucket.Mount(t)
+	followTheRunbook(t, harness.Start(t, local.Options{}), dir)
+}

@@ -6,11 +6,14 @@ import (
 	"io"
 	"os"
 	"os/exec"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
 
 	"go.yaml.in/yaml/v3"
+
+	"tidewell.dev/homeport/test/harness"
 )
 
 // object has the fields of a rendered object that the tests act on.
@@ -165,5 +168,22 @@ func TestNoPodRequiresAnotherNodesSecret(t *testing.T) {
 	}
 	if optional != 6 {
 		t.Errorf("%d of the 6 nodes' secrets are optional", optional)
+	}
+}
+
+func TestTheChartRunsOneArchiveIfItIsGivenAVolume(t *testing.T) {
+	isArchive := func(o object) bool { return o.Kind == "Deployment" && o.Metadata.Name == "archive" }
+	if slices.ContainsFunc(render(t, "site=witness"), isArchive) {
+		t.Error("there is an archive with nowhere to keep it")
+	}
+	objects := render(t, "site=witness", "archive.claim=bucket", "archive.keep=36h")
+	archive := objects[slices.IndexFunc(objects, isArchive)].Spec
+	args := archive.Template.Spec.Containers[0].Args
+	if archive.Replicas != 1 || !slices.Contains(args, "--keep=36h") {
+		t.Errorf("the archive is %+v", archive)
+	}
+	// The command gets as far as its cluster's file, which only a pod has.
+	if output, _ := harness.Run(t, args...); !strings.Contains(output, "/etc/homeport/cluster.json: no such file") {
+		t.Errorf("homeport %v said:\n%s", args, output)
 	}
 }

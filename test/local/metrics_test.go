@@ -22,6 +22,9 @@ func TestAlertsAndDashboardNameWhatExists(t *testing.T) {
 		content, err := os.ReadFile("../../" + path)
 		c.Must(err)
 		for _, name := range regexp.MustCompile(`\b(homeport|process)_[a-z_]*[a-z]\b`).FindAllString(string(content), -1) {
+			if strings.HasPrefix(name, "homeport_archive_") { // The archive's test looks for these.
+				continue
+			}
 			if !strings.Contains(exported, "\n"+name+" ") && !strings.Contains(exported, "\n"+name+"{") {
 				t.Errorf("%s uses %s, which a node does not export", path, name)
 			}

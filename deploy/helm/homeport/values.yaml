@@ -51,3 +51,14 @@ witness:
   flags: []
   nodeSelector: {}
   tolerations: []
+
+# `homeport backup --follow`, which lets you restore to any moment. Run it at one site, best the witness's.
+archive:
+  # The name of a PersistentVolumeClaim that you have made for it. It may be a bucket. Without one there is no archive.
+  claim: ""
+  keep: 7d
+  resources:
+    requests: {cpu: 2, memory: 1Gi}
+    limits: {memory: 1Gi}
+  nodeSelector: {}
+  tolerations: []

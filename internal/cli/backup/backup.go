@@ -20,7 +20,7 @@ import (
 
 func BackupCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use:   "backup FILE",
+		Use:   "backup FILE | --follow DIR",
 		Short: "Save every tenant's records and quota to a file, while traffic goes on",
 		Long: `Replication copies a bad delete as faithfully as anything else; a backup is the way back. Each tenant is
 saved as it was after one of its writes, with all that was acknowledged before the backup began. The
@@ -28,14 +28,25 @@ file is compressed and checksummed, and appears only once it is whole. It is not
 neither the ledger nor the credentials. For "-", the backup is written to standard output.
 
 A tenant that cannot be read is named, and the command fails, but only after saving the others. Such a
-backup replaces no file: it is then saved as FILE.incomplete, or FILE.incomplete.2 and so on.`,
+backup replaces no file: it is then saved as FILE.incomplete, or FILE.incomplete.2 and so on.
+
+With --follow it keeps an archive in a folder, until it is stopped: a full copy and every later write, a
+few seconds behind. "homeport restore DIR --at TIME" then goes back to any moment, and "homeport history"
+shows who changed a record. It goes on through failovers, and from where it was after a restart.`,
 		Example: "  homeport backup monday.backup\n  homeport backup acme.backup --tenant acme --region west\n" +
-			"  homeport backup - | gpg --encrypt --recipient ops > monday.backup.gpg",
+			"  homeport backup - | gpg --encrypt --recipient ops > monday.backup.gpg\n" +
+			"  homeport backup --follow /mnt/archive --keep 7d --metrics localhost:7190",
 		Args: cobra.ExactArgs(1),
 	}
 	var tenants []string
 	session.TenantsFlag(command, &tenants)
+	var following followFlags
+	following.addTo(command)
+	command.Args = cobra.MatchAll(command.Args, func(*cobra.Command, []string) error { return following.check(command) })
 	return session.Remote(command, func(s *session.Session, args []string) error {
+		if following.on {
+			return following.run(s, args[0])
+		}
 		cluster, err := sourceCluster(s)
 		if err != nil {
 			return err

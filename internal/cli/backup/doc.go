@@ -1,3 +1,3 @@
-// Package backup has the commands that copy tenants to a file and back: backup, restore, export and import.
+// Package backup has the commands that copy tenants to files and back: backup, restore, history, export and import.
 // operate/archive does the work.
 package backup

@@ -13,20 +13,21 @@ import (
 	"tidewell.dev/homeport/internal/cli/session"
 	"tidewell.dev/homeport/internal/node/api/validate"
 	"tidewell.dev/homeport/internal/operate/archive"
-	"tidewell.dev/homeport/internal/system/userfile"
+	"tidewell.dev/homeport/internal/operate/archive/past"
 )
 
 type restoreFlags struct {
 	tenants []string
 	as      string
+	at      string
 	dryRun  bool
 	yes     *bool
 }
 
 func RestoreCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use:   "restore FILE",
-		Short: "Make tenants' records what they are in a backup",
+		Use:   "restore FILE|DIR",
+		Short: "Make tenants' records what they are in a backup, or were at a time in an archive",
 		Long: `Checks the whole file, says what it will do, and asks. Then it puts the records that differ and deletes
 those made since, as new writes that replicate like any others. No epoch goes back: a tenant keeps the
 one it has, and a missing tenant is created above the backup's.
@@ -39,15 +40,21 @@ If the cluster has deleted a tenant of its name, and cannot tell whether that wa
 the command fails until --tenant names it.
 Another tenant that has a saved tenant's name is overwritten only if --tenant names it.
 A tenant that cannot be restored is named, and the command fails, but only after restoring the others.
-For "-", the backup is read from standard input into a temporary file; that needs --yes.`,
+For "-", the backup is read from standard input into a temporary file; that needs --yes.
+
+With the folder of "homeport backup --follow", --at names the time. Each tenant becomes what it was after
+one write, whose seq is printed: the last before any that is dated later. A time that the archive does
+not have is refused. The records pass through a file in $TMPDIR.`,
 		Example: `  homeport restore monday.backup --dry-run
   homeport restore monday.backup --tenant acme
-  homeport restore monday.backup --tenant acme --as acme.monday`,
+  homeport restore monday.backup --tenant acme --as acme.monday
+  homeport restore /mnt/archive --at 2027-01-10T14:05:00Z --tenant acme --as acme.before`,
 		Args: cobra.ExactArgs(1),
 	}
 	var f restoreFlags
 	session.TenantsFlag(command, &f.tenants)
 	command.Flags().StringVar(&f.as, "as", "", "restore the one tenant under this `name`")
+	command.Flags().StringVar(&f.at, "at", "", "with an archive: the `time` to go back to, in RFC 3339, or end")
 	// This checks a backup without using it. Off, since the command is given to restore. Turn it on to test your
 	// backups. Gain not measured. Backups are in journal/decisions/backups-from-outside.md.
 	command.Flags().BoolVar(&f.dryRun, "dry-run", false, "check the file, say what would happen, and change nothing")
@@ -56,13 +63,15 @@ For "-", the backup is read from standard input into a temporary file; that need
 }
 
 func (f *restoreFlags) run(s *session.Session, path string) error {
-	file, err := userfile.OpenSeekable(path, s.In)
+	if f.as != "" && len(f.tenants) != 1 {
+		return errors.New("--as needs exactly one --tenant")
+	}
+	src, err := f.open(s, path)
 	if err != nil {
 		return err
 	}
-	defer file.Close()
-	s.Note("Checking %s.", path)
-	backup, err := archive.Check(file, f.tenants...)
+	defer src.file.Close()
+	backup, err := archive.Check(src.file, f.tenants...)
 	if err != nil {
 		return fmt.Errorf("nothing was changed: %w", err)
 	}
@@ -74,9 +83,11 @@ func (f *restoreFlags) run(s *session.Session, path string) error {
 	for tenant := range plan.Targets {
 		planned.Records += backup.Records[tenant]
 	}
-	described := describeRestore(backup, plan.Targets, planned)
-	leftOut := errors.Join(append(plan.Refused, unusable(backup))...)
+	described := describeRestore(src, backup, plan.Targets, planned)
+	leftOut := errors.Join(append(plan.Refused, unusable(backup), src.leftOut())...)
 	if f.dryRun {
+		planned.Seqs = src.seqsOf(plan.Targets, nil)
+		saySeqs(s, planned.Seqs)
 		s.Result(planned, "%s\nThis was a dry run; nothing was changed.", described)
 		return errors.Join(leftOut, wholeCluster(s).Foresee(s.Ctx, backup, plan.Targets))
 	}
@@ -93,6 +104,8 @@ func (f *restoreFlags) run(s *session.Session, path string) error {
 			session.Number(totals.Tenants), session.Count(planned.Tenants, "tenant"), errors.Join(err, leftOut),
 			describeSkipped(totals.Skipped))
 	}
+	totals.Seqs = src.seqsOf(plan.Targets, totals.Skipped)
+	saySeqs(s, totals.Seqs)
 	s.Result(totals, "Restored %s: %s put, %s deleted.%s", session.Count(totals.Tenants, "tenant"),
 		session.Count(totals.Records, "record"), session.Number(totals.Deleted), describeSkipped(totals.Skipped))
 	if totals.Token != "" && !s.JSON {
@@ -143,9 +156,6 @@ func unusable(backup *archive.Backup) error {
 
 // chooseTargets maps the backup's tenants that are to be restored to the names that they get.
 func chooseTargets(backup *archive.Backup, tenants []string, as string) (map[string]string, error) {
-	if as != "" && len(tenants) != 1 {
-		return nil, errors.New("--as needs exactly one --tenant")
-	}
 	if refusal := validate.Tenant(cmp.Or(as, "unchanged")); refusal != nil {
 		return nil, fmt.Errorf("--as: %w", refusal)
 	}
@@ -166,13 +176,17 @@ func chooseTargets(backup *archive.Backup, tenants []string, as string) (map[str
 	return targets, nil
 }
 
-func describeRestore(backup *archive.Backup, targets map[string]string, planned archive.Totals) string {
+func describeRestore(src source, backup *archive.Backup, targets map[string]string, planned archive.Totals) string {
 	whom := session.Count(planned.Tenants, "tenant")
 	if names := slices.Sorted(maps.Values(targets)); len(names) > 0 && len(names) <= 5 {
 		whom = strings.Join(names, ", ")
 	}
-	return fmt.Sprintf("The backup is whole, and was taken at %s.\n"+
+	whole := "The backup is whole, and was taken at " + session.Moment(backup.Taken.UnixMilli())
+	if src.moment != nil {
+		whole = "The archive has the time " + past.Spell(backup.Taken.UnixMilli())
+	}
+	return fmt.Sprintf("%s.\n"+
 		"A restore leaves %s with the %s saved then, in both regions. "+
 		"Later changes are overwritten, and other records deleted.%s",
-		session.Moment(backup.Taken.UnixMilli()), whom, session.Count(planned.Records, "record"), describeSkipped(planned.Skipped))
+		whole, whom, session.Count(planned.Records, "record"), describeSkipped(planned.Skipped))
 }

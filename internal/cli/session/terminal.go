@@ -40,11 +40,14 @@ func (t *Terminal) Say(format string, args ...any) {
 // compact an answer instead would fail on a document that is nested as deep as the server allows.
 var lineBreaks = strings.NewReplacer("\n", "", "\r", "")
 
+// WithoutLineBreaks puts JSON on one line.
+func WithoutLineBreaks(text []byte) string { return lineBreaks.Replace(string(text)) }
+
 // Result prints a value as JSON, or says it in words.
 func (t *Terminal) Result(value any, format string, args ...any) {
 	t.Say(format, args...)
 	if t.JSON {
-		fmt.Fprintf(t.Out, "%s\n", lineBreaks.Replace(string(Encode(value))))
+		fmt.Fprintf(t.Out, "%s\n", WithoutLineBreaks(Encode(value)))
 	}
 }
 

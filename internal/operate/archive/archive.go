@@ -48,6 +48,8 @@ type Totals struct {
 	Skipped []string `json:"skipped,omitempty"`
 	// Token is given by the restore of one tenant. A read without it may show what the tenant held before.
 	Token string `json:"token,omitempty"`
+	// Seqs is given by a restore to a time. It has the write that each tenant is now as of, by its name in the archive.
+	Seqs map[string]uint64 `json:"seqs,omitempty"`
 }
 
 // counter adds up totals from many goroutines, and reports each sum.

@@ -12,6 +12,19 @@ app.kubernetes.io/component: {{ last . }}
 {{ $site }}-{{ last . }}.{{ $site }}.{{ $domain }}
 {{- end }}
 
+{{/* The cluster.json of a pod that is a client of the founders. Takes the root. */}}
+{{- define "homeport.clusterFile" -}}
+{{- $regions := dict }}
+{{- range $region := list "east" "west" }}
+{{- $nodes := list }}
+{{- range $i := until 3 }}
+{{- $nodes = append $nodes (dict "grpc" (printf "%s:7101" (include "homeport.host" (list $ $region $i)))) }}
+{{- end }}
+{{- $_ := set $regions $region $nodes }}
+{{- end }}
+{{- dict "cluster_name" (toString .Values.cluster) "ca" "ca.crt" "regions" $regions | toJson }}
+{{- end }}
+
 {{/* What every pod has. Takes the root and the role's values. */}}
 {{- define "homeport.pod" -}}
 automountServiceAccountToken: false

@@ -1,20 +1,12 @@
 {{- if and (ne .Values.site "witness") .Values.gateways.count }}
 {{- $name := print "gateway-" .Values.site }}
 {{- $labels := include "homeport.labels" (list . "gateway") }}
-{{- $regions := dict }}
-{{- range $region := list "east" "west" }}
-{{- $nodes := list }}
-{{- range $i := until 3 }}
-{{- $nodes = append $nodes (dict "grpc" (printf "%s:7101" (include "homeport.host" (list $ $region $i)))) }}
-{{- end }}
-{{- $_ := set $regions $region $nodes }}
-{{- end }}
 apiVersion: v1
 kind: ConfigMap
 metadata:
   name: {{ $name }}
 data:
-  cluster.json: {{ dict "cluster_name" (toString .Values.cluster) "ca" "ca.crt" "regions" $regions | toJson | quote }}
+  cluster.json: {{ include "homeport.clusterFile" . | quote }}
 ---
 apiVersion: apps/v1
 kind: Deployment

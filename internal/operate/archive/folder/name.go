@@ -1,0 +1,60 @@
+package folder
+
+import (
+	"cmp"
+	"fmt"
+	"os"
+	"slices"
+)
+
+// Name is that of a file.
+type Name struct {
+	Generation uint64
+	// Number rises with each file that comes from the feed. A merged file has the number of its last part.
+	Number uint64
+	// Level counts the merges that its lines have been through.
+	Level int
+}
+
+func (n Name) String() string {
+	return fmt.Sprintf("%06d-%010d-%d.zst", n.Generation, n.Number, n.Level)
+}
+
+func parseName(text string) (n Name, ok bool) {
+	_, err := fmt.Sscanf(text, "%d-%d-%d.zst", &n.Generation, &n.Number, &n.Level)
+	return n, err == nil && n.String() == text
+}
+
+// Generation is the names of one's files, by number and then by level. It is never empty.
+type Generation []Name
+
+// ID is the generation's number.
+func (g Generation) ID() uint64 { return g[0].Generation }
+
+// LastNumber is the highest that a file has.
+func (g Generation) LastNumber() uint64 { return g[len(g)-1].Number }
+
+// List returns the generations in a folder, oldest first. It ignores files that are not an archive's.
+func List(dir string) ([]Generation, error) {
+	entries, err := os.ReadDir(dir)
+	if err != nil {
+		return nil, err
+	}
+	var names []Name
+	for _, entry := range entries {
+		if name, ok := parseName(entry.Name()); ok {
+			names = append(names, name)
+		}
+	}
+	slices.SortFunc(names, func(a, b Name) int {
+		return cmp.Or(cmp.Compare(a.Generation, b.Generation), cmp.Compare(a.Number, b.Number), cmp.Compare(a.Level, b.Level))
+	})
+	var all []Generation
+	for i, name := range names {
+		if i == 0 || name.Generation != names[i-1].Generation {
+			all = append(all, nil)
+		}
+		all[len(all)-1] = append(all[len(all)-1], name)
+	}
+	return all, nil
+}

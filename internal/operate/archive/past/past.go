@@ -1,0 +1,224 @@
+// Package past reads an archive: tenants as they were at a time, and the versions of a record.
+//
+// A time becomes one seq of each tenant: the last before its first write that is dated later. So calendars that differ
+// or step back never yield a state which the tenant did not have. The answer is given only if the archive shows that
+// it lacks nothing up to that write (tenant.go). The records are then written as a backup, which package archive
+// checks and restores like any other.
+package past
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"tidewell.dev/homeport/internal/operate/archive/event"
+	"tidewell.dev/homeport/internal/operate/archive/folder"
+)
+
+// Archive is a folder, as it was when it was opened.
+type Archive struct {
+	dir         string
+	generations []folder.Generation
+	// lasts has each generation's newest sound file, or nil.
+	lasts []*folder.File
+}
+
+// Open reads only the end of each generation. The folder may be being written.
+func Open(dir string) (*Archive, error) {
+	generations, err := folder.List(dir)
+	if err != nil {
+		return nil, err
+	}
+	if len(generations) == 0 {
+		return nil, fmt.Errorf("%s has no archive; `homeport backup --follow` makes one", dir)
+	}
+	a := &Archive{dir: dir, generations: generations}
+	for _, g := range generations {
+		last, err := folder.Newest(dir, g)
+		if err != nil {
+			return nil, err
+		}
+		a.lasts = append(a.lasts, last)
+	}
+	return a, nil
+}
+
+// Span is some times that an archive has, both ends included. Some tenants may have gaps within it.
+type Span struct{ From, To time.Time }
+
+func (s Span) String() string {
+	return "from " + Spell(s.From.UnixMilli()) + " to " + Spell(s.To.UnixMilli())
+}
+
+// Spell returns a time as `restore --at` takes it.
+func Spell(unixMs int64) string {
+	return time.UnixMilli(unixMs).UTC().Format("2006-01-02T15:04:05.000Z")
+}
+
+func covers(last *folder.File, at int64) bool {
+	return last != nil && last.Copied != 0 && last.Copied <= at && at <= last.Through()
+}
+
+// Spans returns them in order.
+func (a *Archive) Spans() (spans []Span) {
+	for _, last := range a.lasts {
+		if last == nil || !covers(last, last.Copied) {
+			continue
+		}
+		next := Span{time.UnixMilli(last.Copied), time.UnixMilli(last.Through())}
+		if n := len(spans) - 1; n < 0 || next.From.After(spans[n].To) || next.From.Before(spans[n].From) {
+			spans = append(spans, next)
+		} else if next.To.After(spans[n].To) {
+			spans[n].To = next.To
+		}
+	}
+	return spans
+}
+
+// Describe says which times the archive has, and names the damaged files that end its generations.
+func (a *Archive) Describe() string {
+	var spans []string
+	for _, span := range a.Spans() {
+		spans = append(spans, span.String())
+	}
+	text := "it has the times " + strings.Join(spans, ", and ")
+	if len(spans) == 0 {
+		text = "it has no whole copy yet"
+	}
+	for i, g := range a.generations {
+		if last := a.lasts[i]; last == nil || last.Name.Number < g.LastNumber() {
+			text += fmt.Sprintf("; the file %s is damaged, or not yet finished", g[len(g)-1])
+		}
+	}
+	return text
+}
+
+// ErrNotKept means that an archive does not have a time, or does not have a tenant whole at that time.
+var ErrNotKept = errors.New("the archive does not have that time")
+
+// generationAt opens the newest that covers a time.
+func (a *Archive) generationAt(at int64) (*generation, error) {
+	for i, last := range slices.Backward(a.lasts) {
+		if !covers(last, at) {
+			continue
+		}
+		g, err := a.open(i)
+		if err == nil && !covers(g.last, at) {
+			g.close()
+			return nil, fmt.Errorf("%w: the file %s has been deleted meanwhile", ErrNotKept, last.Name)
+		}
+		return g, err
+	}
+	why := "is in a gap"
+	switch spans := a.Spans(); {
+	case len(spans) == 0 || at < spans[0].From.UnixMilli():
+		why = "is before its beginning"
+	case at > spans[len(spans)-1].To.UnixMilli():
+		why = "is beyond its end"
+	}
+	return nil, fmt.Errorf("%w: %s %s; %s", ErrNotKept, Spell(at), why, a.Describe())
+}
+
+// generation is a chain whose files are open.
+type generation struct {
+	last  *folder.File
+	links []link
+}
+
+// link has a reader, or else a hole.
+type link struct {
+	reader *folder.Reader
+	hole   *folder.Hole
+	// after is the Through of the last file before it, or zero.
+	after int64
+}
+
+func (a *Archive) open(i int) (*generation, error) {
+	chain, err := folder.Load(a.dir, a.generations[i])
+	if err != nil {
+		return nil, err
+	}
+	for len(chain) > 0 && chain[len(chain)-1].File == nil { // An unfinished file is only the generation's end.
+		chain = chain[:len(chain)-1]
+	}
+	if len(chain) == 0 {
+		return nil, fmt.Errorf("%w: its generation has been deleted meanwhile", ErrNotKept)
+	}
+	g := &generation{last: chain.Last()}
+	var after int64
+	for _, l := range chain {
+		next := link{hole: l.Hole, after: after}
+		if l.File != nil {
+			after = l.File.Through()
+			next.reader, err = l.File.Open()
+		}
+		if errors.As(err, &next.hole) {
+			next.reader, err = nil, nil
+		}
+		if err != nil {
+			g.close()
+			return nil, err
+		}
+		g.links = append(g.links, next)
+	}
+	return g, nil
+}
+
+func (g *generation) close() {
+	for _, l := range g.links {
+		if l.reader != nil {
+			l.reader.Close()
+		}
+	}
+}
+
+// visitor is given a tenant's past in order. Any method may return errEnough.
+type visitor interface {
+	event(*event.Event) error
+	record(event.Record) error
+	// hole takes the time through which all that came before it is whole.
+	hole(h *folder.Hole, after int64) error
+}
+
+var errEnough = errors.New("nothing later is needed")
+
+// visit reads a tenant from some of the generation's links.
+func visit(links []link, tenant string, v visitor) error {
+	take := func(lines []byte) error { return visitLines(tenant, lines, v) }
+	for _, l := range links {
+		err := error(l.hole)
+		if l.reader != nil {
+			err = l.reader.Read(tenant, take)
+		}
+		if hole, isHole := errors.AsType[*folder.Hole](err); isHole {
+			err = v.hole(hole, l.after)
+		}
+		if errors.Is(err, errEnough) {
+			return nil
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func visitLines(tenant string, lines []byte, v visitor) error {
+	for line := range bytes.Lines(lines) {
+		e, record, err := event.Parse(tenant, line)
+		switch {
+		case err != nil:
+		case e != nil:
+			err = v.event(e)
+		default:
+			err = v.record(record)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}

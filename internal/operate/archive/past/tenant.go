@@ -1,0 +1,155 @@
+package past
+
+import (
+	"cmp"
+	"fmt"
+
+	"tidewell.dev/homeport/internal/operate/archive/event"
+	"tidewell.dev/homeport/internal/operate/archive/folder"
+	"tidewell.dev/homeport/internal/operate/snapshot"
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
+
+// tenantAt is the visitor that works out one tenant at a time, which its generation covers.
+//
+// It applies events until one is later than the time. What it has by then is the answer, unless events may be missing
+// before that. A reset or a deletion makes all before it irrelevant.
+type tenantAt struct {
+	at      int64
+	records *records
+
+	// settings is nil while the tenant does not exist.
+	settings *pb.Tenant
+	point    snapshot.Point
+	// owed counts the lines that the last event has yet to bring.
+	owed uint64
+	// broken says why the records are not the tenant's.
+	broken error
+	// doubt is a hole that may have had writes. The next write shows whether it did.
+	doubt error
+	// passed is a hole that had no write of the tenant's, but may have had a change of its settings.
+	passed error
+	// ended says that an event after the time has been met.
+	ended bool
+}
+
+func (t *tenantAt) event(e *event.Event) error {
+	if t.owed > 0 {
+		t.broken = cmp.Or(t.broken, fmt.Errorf("its copy was not finished until after %s", Spell(e.Time())))
+		t.owed = 0
+	}
+	switch e.Kind {
+	case pb.ChangeWrite, pb.ChangeErased:
+		return t.write(e)
+	case pb.ChangeReset, pb.ChangeDeleted:
+		return t.renew(e)
+	}
+	if e.Time() > t.at || t.settings == nil {
+		return nil
+	}
+	changed, err := e.ParseSettings()
+	switch e.Kind {
+	case pb.ChangeQuota:
+		t.settings.OwnQuota, t.settings.MaxBytes = changed.OwnQuota, changed.MaxBytes
+	case pb.ChangeHomes:
+		t.settings.Home = changed.Home
+	case pb.ChangeSettings:
+		t.settings = changed
+	default:
+		return fmt.Errorf("it has an event of a later release: %q", e.Kind)
+	}
+	return err
+}
+
+func (t *tenantAt) write(e *event.Event) error {
+	// After a hole, the same seq in another epoch could be that of another tenant of the name.
+	follows := t.settings != nil && e.Seq == t.point.Seq+1 && (t.doubt == nil || e.Epoch == t.point.Epoch)
+	if follows {
+		t.passed, t.doubt = cmp.Or(t.doubt, t.passed), nil
+	} else {
+		t.broken = cmp.Or(t.broken, t.doubt, fmt.Errorf("it lacks writes before seq %d", e.Seq))
+	}
+	switch {
+	case e.Time() > t.at:
+		return t.end()
+	case e.Kind == pb.ChangeErased:
+		t.broken = cmp.Or(t.broken,
+			fmt.Errorf("it was deleted before the archive had its writes from %s on", Spell(e.Time())))
+	}
+	t.point, t.owed = snapshot.Point{Epoch: e.Epoch, Seq: e.Seq, Token: e.Token}, e.Lines
+	return nil
+}
+
+// renew takes a reset or a deletion. One without a date stands for whatever happened while the feed could not follow.
+func (t *tenantAt) renew(e *event.Event) (err error) {
+	var settings *pb.Tenant
+	if e.Kind == pb.ChangeReset {
+		settings, err = e.ParseSettings()
+		if err != nil {
+			return err
+		}
+	}
+	if e.Time() <= t.at {
+		*t = tenantAt{at: t.at, records: t.records, settings: settings, owed: e.Lines}
+		t.point = snapshot.Point{Epoch: settings.GetEpoch(), Seq: e.Seq, Token: settings.GetToken()}
+		return t.records.clear()
+	}
+	switch {
+	case settings != nil && settings.Token == t.point.Token: // It has had no write since.
+		t.doubt = nil
+	case e.UnixMs == 0 && e.WholeUntilMs < t.at:
+		t.broken = cmp.Or(t.broken, gap(e.WholeUntilMs, "until "+Spell(e.Time())))
+	}
+	return t.end()
+}
+
+func gap(wholeUntil int64, until string) error {
+	if wholeUntil == 0 {
+		return fmt.Errorf("it is in a gap, with no copy %s", until)
+	}
+	return fmt.Errorf("it is in a gap, which lasts from after %s %s", Spell(wholeUntil), until)
+}
+
+func (t *tenantAt) end() error {
+	t.ended = true
+	return errEnough
+}
+
+func (t *tenantAt) record(r event.Record) error {
+	if t.owed == 0 { // Its event was in a hole.
+		t.broken = cmp.Or(t.broken, t.doubt, fmt.Errorf("the record %q belongs to no write", r.Key))
+		return nil
+	}
+	t.owed--
+	if t.broken != nil {
+		return nil
+	}
+	return t.records.set(r)
+}
+
+func (t *tenantAt) hole(h *folder.Hole, after int64) error {
+	switch {
+	case t.owed > 0:
+		t.broken, t.owed = cmp.Or(t.broken, error(h)), 0
+	case after >= t.at:
+		return errEnough
+	default:
+		t.doubt = cmp.Or(t.doubt, error(h))
+	}
+	return nil
+}
+
+// verdict says why the tenant is not known at the time, once all has been visited. It takes the generation's last file.
+func (t *tenantAt) verdict(name string, last *folder.File) error {
+	flaw := cmp.Or(t.broken, t.doubt)
+	if until, damaged := last.Damaged[name]; damaged && (!t.ended && until < t.at || t.owed > 0) {
+		flaw = cmp.Or(flaw, gap(until, "until its damaged record is mended"))
+	}
+	if t.owed > 0 {
+		flaw = cmp.Or(flaw, fmt.Errorf("its copy lacks %d records", t.owed))
+	}
+	if flaw != nil {
+		return fmt.Errorf("%w: %w", ErrNotKept, flaw)
+	}
+	return nil
+}

@@ -1,0 +1,31 @@
+package mutants
+
+const inArchive = "../operate/archive/"
+
+func archiveTest(name string) catcher { return catcher{"internal/operate/archive/follow", name} }
+
+var spoiledFile = archiveTest("TestASpoiledFileIsNamedAndThenMended")
+
+// pastMutants are in keeping an archive, and in restoring it to a time.
+var pastMutants = []mutant{
+	oneEdit("past: take a gap for history", inArchive+"past/tenant.go",
+		"e.UnixMs == 0 && e.WholeUntilMs < t.at", "false", archiveTest("TestAGapIsRefusedOnlyForTheTenantsThatChangedInIt")),
+	oneEdit("past: restore a time beyond the end", inArchive+"past/past.go",
+		" && at <= last.Through()", "", archiveTest("TestEveryMomentIsKeptThroughKillsMergesAndNewCopies")),
+	oneEdit("past: go on after writes that are missing", inArchive+"past/tenant.go",
+		" && e.Seq == t.point.Seq+1", "", spoiledFile),
+	oneEdit("past: take a hole at a tenant's end for quiet", inArchive+"past/tenant.go",
+		"flaw := cmp.Or(t.broken, t.doubt)", "flaw := t.broken", spoiledFile),
+	oneEdit("past: restore a tenant that the feed leaves out", inArchive+"past/tenant.go",
+		"damaged && (", "damaged && false && (", archiveTest("TestATenantWithADamagedRecordHoldsUpNoOther")),
+	oneEdit("past: believe a date in the future", inArchive+"event/event.go",
+		" || unixMs > a.By", "", archiveTest("TestAWrongCalendarMovesNoWriteFar")),
+	oneEdit("past: believe a date long past", inArchive+"event/event.go",
+		"case unixMs < a.After-ToleranceMs:", "case false:", archiveTest("TestAWrongCalendarMovesNoWriteFar")),
+	oneEdit("follow: go on beside a second writer", inArchive+"follow/recorder.go",
+		"case errors.Is(err, fs.ErrExist):", "case errors.Is(err, fs.ErrInvalid):", archiveTest("TestOfTwoWritersThatBothStartedOneStops")),
+	oneEdit("follow: end a generation before the next has its copy", inArchive+"folder/write.go",
+		"next.Copied != 0 && s.Through() >= next.Copied", "true", archiveTest("TestEveryMomentIsKeptThroughKillsMergesAndNewCopies")),
+}
+
+func init() { mutants = append(mutants, pastMutants...) }
