@@ -212,6 +212,22 @@ func TestAnArchiveIsToldOfSettingsAndOfErasedWrites(t *testing.T) {
 	Equal(c, "the deletion", told(), "erased2 deleted0")
 }
 
+func TestAnArchiveIsToldWhenSequencesLeap(t *testing.T) {
+	c := NewCluster(t, WithOneLog)
+	c.Create("acme", East)
+	next := func() uint64 {
+		commit := &pb.CommitRequest{Tenant: "acme", Ops: []*pb.Op{{Next: &pb.Next{Sequence: "order-no"}}}}
+		return uint64(c.Must(West, &pb.Request{Body: &pb.Request_Commit{Commit: commit}}).GetCommit().Results[0].GetValue())
+	}
+	next()
+	c.Converge()
+	k := follow(c, &pb.ChangesRequest{ForArchive: true})
+	Equal(c, "the numbers of the copy", k.drain(West)[0].Tenants[0].GetNumbers(), 1)
+	c.Strand("acme")
+	afterTakeover := next()
+	Equal(c, "the numbers of the write", k.drain(West)[0].Tenants[0].GetNumbers(), afterTakeover)
+}
+
 func TestACursorOutlivesAnUpgradeThatBringsTheNewFields(t *testing.T) {
 	c := NewCluster(t, BeforeUpgrade)
 	c.Create("acme", East)

@@ -4,6 +4,7 @@ import (
 	"cmp"
 
 	"tidewell.dev/homeport/internal/core/shard/keyspace"
+	"tidewell.dev/homeport/internal/core/shard/numbering"
 	"tidewell.dev/homeport/internal/core/shard/ownership"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 	pb "tidewell.dev/homeport/proto/homeportv1"
@@ -18,7 +19,7 @@ import (
 // settingsOf describes a tenant as it is now.
 func (f *feeding) settingsOf(name string, t *keyspace.Row) *pb.Tenant {
 	described := f.shard.DescribeTenant(name, t)
-	described.History = f.EpochChanges(name)
+	described.History, described.Numbers = f.EpochChanges(name), f.HighestNumber(name, t, f.View.ShardState)
 	return described
 }
 
@@ -35,9 +36,17 @@ func (f *feeding) describeCreation(reset *pb.Change, at ownership.Position, e *s
 	h := e.Handovers[0]
 	reset.Tenants = []*pb.Tenant{{
 		Name: h.Tenant, Home: h.Home, FirstHome: h.Home, Creation: h.Creation,
-		Epoch: h.Epoch, FirstEpoch: cmp.Or(h.ReplayedEpoch, h.Epoch), Token: f.tokenOf(at, h.Tenant),
+		Epoch: h.Epoch, FirstEpoch: cmp.Or(h.ReplayedEpoch, h.Epoch), Token: f.tokenOf(at, h.Tenant), Numbers: new(uint64(0)),
 		History: []*pb.EpochChange{{Epoch: h.Epoch, Owner: h.Owner, Cause: pb.KindCreation, UnixMs: e.UnixMs}},
 	}}
+}
+
+// describeNumbers adds the tenant's highest number to a write at which its sequences leap. A restore allows for all
+// that they can rise by one at a time, between two copies.
+func describeNumbers(write *pb.Change, e *shardpb.Entry) {
+	if now := e.Numbers.GetNow(); now.GetShift() != e.Numbers.GetWas().GetShift() {
+		write.Tenants = []*pb.Tenant{{Name: e.Tenant, Numbers: new(numbering.Highest(now))}}
+	}
 }
 
 // passSettings gives what an entry that changes no record does to the settings of the consumer's tenants. It reports

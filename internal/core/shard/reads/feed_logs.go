@@ -193,6 +193,9 @@ func (f *feeding) changeOf(e *shardpb.Entry) (item *pb.Change) {
 		return item
 	}
 	item.UnixMs, item.By = e.UnixMs, e.By
+	if f.q.ForArchive {
+		describeNumbers(item, e)
+	}
 	if item.Kind == pb.ChangeWrite && len(e.Resolutions) > 0 && e.Resolutions[0].State == ledger.Replayed {
 		item.By, item.ReplayOf = e.Resolutions[0].Actor, ledger.IDSpelling.EncodeToString(e.Resolutions[0].Item)
 	}

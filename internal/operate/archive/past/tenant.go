@@ -77,7 +77,12 @@ func (t *tenantAt) write(e *event.Event) error {
 			fmt.Errorf("it was deleted before the archive had its writes from %s on", Spell(e.Time())))
 	}
 	t.point, t.owed = snapshot.Point{Epoch: e.Epoch, Seq: e.Seq, Token: e.Token}, e.Lines
-	return nil
+	if e.Settings == nil || t.settings == nil {
+		return nil
+	}
+	changed, err := e.ParseSettings()
+	t.settings.Numbers = changed.Numbers
+	return err
 }
 
 // renew takes a reset or a deletion. One without a date stands for whatever happened while the feed could not follow.
