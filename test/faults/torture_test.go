@@ -29,7 +29,8 @@ var (
 const roundLength = 45 * time.Second
 
 // The seeds from firstStockSeed on, which `make torture` takes from the clock, also send orders against stock.
-const firstStockSeed = 1_799_400_000
+// Those from firstOrderingSeed on also have numbers, reads of the latest write, and snapshots.
+const firstStockSeed, firstOrderingSeed = 1_799_400_000, 1_799_552_000
 
 func TestTorture(t *testing.T) {
 	t.Parallel()
@@ -69,7 +70,7 @@ func tortureRound(t *testing.T, mode string, seed uint64) {
 		if seed%5 >= 3 {
 			options.Nodes, options.Settings = 4, []string{"replace-after=5s"}
 		}
-		load := recorder.Load{Seed: seed, Reconcile: true, Stock: seed >= firstStockSeed}
+		load := recorder.Load{Seed: seed, Reconcile: true, Stock: seed >= firstStockSeed, Ordering: seed >= firstOrderingSeed}
 		r := &torture{run: startWith(t, options, load), twoSites: options.NoWitness}
 		r.Alarms.Allow(cause.Outages | cause.Blackout) // The lanes may add up to those in any round.
 		r.restarts = map[pb.Region]*restarts{east: {}, west: {}}

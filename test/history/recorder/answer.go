@@ -29,14 +29,16 @@ func answerOf(r *route, answer *http.Response, body []byte) (*pb.Response, error
 	response := &pb.Response{Unconfirmed: answer.Header.Get("Homeport-Unconfirmed") == "true"}
 	response.AnsweredBy, _ = pb.ParseRegion(answer.Header.Get("Homeport-Answered-By"))
 	etag, token := unquote(answer.Header.Get("ETag")), answer.Header.Get("Homeport-Token")
+	seq, _ := strconv.ParseUint(answer.Header.Get("Homeport-Seq"), 10, 64) // Only a get has these two.
+	epoch, _ := strconv.ParseUint(answer.Header.Get("Homeport-Epoch"), 10, 64)
 	switch {
 	case answer.StatusCode >= http.StatusMultipleChoices:
 		refusal, err := refusalOf(r, answer.StatusCode, body)
-		refusal.Token = token
+		refusal.Token, refusal.Seq = token, seq
 		response.Body = &pb.Response_Error{Error: refusal}
 		return response, err
 	case r.answer == "get":
-		response.Body = &pb.Response_Get{Get: &pb.GetResponse{Value: body, Etag: etag, Token: token}}
+		response.Body = &pb.Response_Get{Get: &pb.GetResponse{Value: body, Etag: etag, Token: token, Epoch: epoch, Seq: seq}}
 		if etag == "" || token == "" {
 			return response, fmt.Errorf("a record came without its ETag or token")
 		}

@@ -25,8 +25,8 @@ type Load struct {
 	Rate int
 	// Reconcile has the load replay and discard stranded writes.
 	Reconcile bool
-	// Stock is as in the Market.
-	Stock bool
+	// Stock and Ordering are as in the Market.
+	Stock, Ordering bool
 }
 
 // burst is how many requests a region is sent at once, on average, so that they share batches.
@@ -38,7 +38,7 @@ func (r *Recorder) Run(ctx context.Context, load Load) (stop func(), err error) 
 	m, creations := market.New(load.Seed, load.Prefix, load.Tenants)
 	m.Safe = true
 	m.Reconcile = load.Reconcile
-	m.Stock = load.Stock
+	m.Stock, m.Ordering = load.Stock, load.Ordering
 	b := &buyers{Recorder: r, market: m}
 	if err := b.create(ctx, creations); err != nil {
 		return nil, err

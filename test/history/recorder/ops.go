@@ -11,6 +11,12 @@ import (
 
 func opObject(op *pb.Op) object {
 	o := object{op.Verb(): op.Key}
+	if next := op.Next; next != nil {
+		o["next"] = next.Sequence
+		if op.Key != "" {
+			o["into"], o["path"] = op.Key, next.Path
+		}
+	}
 	if len(op.Value) > 0 {
 		o["value"] = json.RawMessage(op.Value)
 	}
@@ -38,6 +44,8 @@ func opObject(op *pb.Op) object {
 func fillOp(op *pb.Op, data []byte) error {
 	var o struct {
 		Put, Delete, Add, Merge, Check, Path string
+		Next, Into                           string
+		Number                               uint64
 		Value, If                            json.RawMessage
 		By                                   int64
 		Min, Max                             *int64
@@ -46,12 +54,15 @@ func fillOp(op *pb.Op, data []byte) error {
 	}
 	err := json.Unmarshal(data, &o)
 	proto.Merge(op, &pb.Op{
-		Key: cmp.Or(o.Put, o.Delete, o.Add, o.Merge, o.Check), Value: o.Value, Merge: o.Merge != "",
+		Key: cmp.Or(o.Put, o.Delete, o.Add, o.Merge, o.Check, o.Into), Value: o.Value, Merge: o.Merge != "",
 		Check: o.Check != "",
 		If:    o.If, IfMatch: pb.NilIfEmpty(unquote(o.IfMatch)), IfAbsent: o.IfNoneMatch != "",
 	})
 	if o.Add != "" {
 		op.Add = &pb.Add{Path: o.Path, By: o.By, Min: o.Min, Max: o.Max}
+	}
+	if o.Next != "" {
+		op.Next = &pb.Next{Sequence: o.Next, Path: o.Path, Number: o.Number}
 	}
 	return err
 }

@@ -39,6 +39,13 @@ func (r *route) send(body object) *route {
 	return r
 }
 
+func (r *route) when(name string, holds bool) *route {
+	if holds {
+		r.query.Set(name, "true")
+	}
+	return r
+}
+
 func (r *route) with(name, value string) *route {
 	if value != "" {
 		r.query.Set(name, value)
@@ -71,10 +78,18 @@ func routeOf(request *pb.Request) *route {
 	case *pb.Request_Commit:
 		return commitRoute(body.Commit)
 	case *pb.Request_Get:
-		return get("/tenants/"+body.Get.Tenant+"/records/"+body.Get.Key, "get").set("homeport-after", body.Get.GetAfter())
+		g := body.Get
+		r := get("/tenants/"+g.Tenant+"/records/"+url.PathEscape(g.Key), "get")
+		return r.when("latest", g.Latest).set("homeport-after", g.GetAfter())
+	case *pb.Request_GetMany:
+		g := body.GetMany
+		r := post("/tenants/"+g.Tenant+"/reads", "get_many", object{"keys": g.Keys})
+		return r.when("latest", g.Latest).set("homeport-after", g.GetAfter())
 	case *pb.Request_List:
 		l := body.List
-		return get("/tenants/"+l.Tenant+"/records", "list").with("prefix", l.Prefix).page(l.Cursor, l.Limit).set("homeport-after", l.GetAfter())
+		r := get("/tenants/"+l.Tenant+"/records", "list").page(l.Cursor, l.Limit).set("homeport-after", l.GetAfter())
+		r.with("prefix", l.Prefix).with("start", l.GetStart()).with("end", l.GetEnd())
+		return r.when("reverse", l.Reverse).when("latest", l.Latest).when("snapshot", l.Snapshot)
 	case *pb.Request_CreateTenant:
 		c := body.CreateTenant
 		return newRoute(http.MethodPut, "/tenants/"+c.Tenant, "create_tenant").send(object{"home": c.Home.Name()})
@@ -145,7 +160,7 @@ func operatorRoute(request *pb.Request) *route {
 // commitRoute sends a single operation as a PUT or DELETE of its record.
 func commitRoute(c *pb.CommitRequest) (r *route) {
 	if op := c.Ops[0]; len(c.Ops) == 1 && !op.WorkedOut() {
-		r = newRoute(http.MethodPut, "/tenants/"+c.Tenant+"/records/"+op.Key, "commit")
+		r = newRoute(http.MethodPut, "/tenants/"+c.Tenant+"/records/"+url.PathEscape(op.Key), "commit")
 		r.body = op.Value
 		if len(op.Value) == 0 {
 			r.method = http.MethodDelete
