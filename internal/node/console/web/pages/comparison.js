@@ -84,7 +84,7 @@ const askedRow = asked => asked && h('tr.asked',
   h('th', { scope: 'row' }, 'Asked'),
   h('td'), h('td.stranded-change', h('pre', asked.map(spelled).join('\n'))), h('td'));
 
-const keyRow = (key, words) => h('tr.record', h('th', { scope: 'rowgroup' }, h('bdi.key', key)), words.map(word => h('td', word)));
+const keyRow = (key, words) => h('tr.record', h('th', { scope: 'rowgroup' }, h('bdi.key', visible(key))), words.map(word => h('td', word)));
 
 function presence(op, item) {
   const unseen = item.before_unknown ? 'Unknown' : item.before_omitted && omitted;
