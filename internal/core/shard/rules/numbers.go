@@ -29,6 +29,9 @@ func (s *Source) HighestNumber(tenant string, t *keyspace.Row, logs *ownership.S
 	if !s.Allows(release.Rolling) {
 		return nil
 	}
+	if s.Get(s.Named(schema.Sequences, tenant)) == nil {
+		return new(uint64)
+	}
 	_, now := s.NumbersOf(tenant, t, logs)
 	return new(numbering.Highest(now))
 }
