@@ -100,7 +100,7 @@ func driveGRPC(ctx context.Context, c *cluster, to clusterfile.Node, kind reques
 			answer, err = stub.GetMany(calls, request.GetGetMany())
 		case list, reverse:
 			answer, err = stub.List(calls, request.GetList())
-		case put:
+		case put, order:
 			answer, err = stub.Commit(calls, request.GetCommit())
 		}
 		if code := status.Code(err); code == codes.ResourceExhausted || code == codes.Unavailable {

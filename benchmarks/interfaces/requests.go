@@ -19,6 +19,8 @@ const (
 	put     verb = "put"
 	reverse verb = "reverse"
 	reads   verb = "reads"
+	// order is a put whose record is given a number.
+	order verb = "order"
 )
 
 // requestKind is what callers ask, of records drawn evenly from a dataset.
@@ -27,6 +29,8 @@ type requestKind struct {
 	verb  verb
 	data  *dataset
 	limit int // of a list, or the keys of a read of many
+	// latest is for a get, and snapshot for a list. Each list then begins one, and leaves it.
+	latest, snapshot bool
 	// callers send side by side. The Go client has goCallers, since it needs no connection or stream for each.
 	callers, goCallers int
 }
@@ -36,6 +40,9 @@ var requestKinds = []requestKind{
 	{name: "get by 64", verb: get, data: orders, callers: 64, goCallers: 64},
 	{name: "crowded get", verb: get, data: orders, callers: 1000, goCallers: 8000},
 	{name: "get 50 KB", verb: get, data: catalogues, callers: 32, goCallers: 128},
+	{name: "latest get", verb: get, data: orders, latest: true, callers: 128, goCallers: 2048},
+	{name: "snapshot of 20", verb: list, data: orders, limit: 20, snapshot: true, callers: 128, goCallers: 512},
+	{name: "snapshot of 1000", verb: list, data: orders, limit: 1000, snapshot: true, callers: 16, goCallers: 16},
 	{name: "list of 20", verb: list, data: orders, limit: 20, callers: 128, goCallers: 512},
 	{name: "list of 1000", verb: list, data: orders, limit: 1000, callers: 16, goCallers: 16},
 	{name: "reverse 20", verb: reverse, data: orders, limit: 20, callers: 128, goCallers: 512},
@@ -43,6 +50,7 @@ var requestKinds = []requestKind{
 	{name: "20 keys", verb: reads, data: orders, limit: 20, callers: 128, goCallers: 512},
 	{name: "1000 keys", verb: reads, data: orders, limit: 1000, callers: 16, goCallers: 16},
 	{name: "put 400 B", verb: put, data: orders, callers: 128, goCallers: 1024},
+	{name: "numbered put", verb: order, data: orders, callers: 128, goCallers: 1024},
 	{name: "put 50 KB", verb: put, data: catalogues, callers: 8, goCallers: 8},
 }
 
@@ -51,9 +59,12 @@ func (k requestKind) request(record int) *pb.Request {
 	tenant, key := k.data.tenant(record), k.data.key(record)
 	switch k.verb {
 	case get:
-		return &pb.Request{Body: &pb.Request_Get{Get: &pb.GetRequest{Tenant: tenant, Key: key}}}
+		return &pb.Request{Body: &pb.Request_Get{Get: &pb.GetRequest{Tenant: tenant, Key: key, Latest: k.latest}}}
 	case list:
 		page := &pb.ListRequest{Tenant: tenant, Cursor: key, Limit: uint32(k.limit)}
+		if k.snapshot {
+			page.Cursor, page.Start, page.Snapshot = "", &key, true
+		}
 		return &pb.Request{Body: &pb.Request_List{List: page}}
 	case reverse:
 		page := &pb.ListRequest{
@@ -64,6 +75,9 @@ func (k requestKind) request(record int) *pb.Request {
 		return &pb.Request{Body: &pb.Request_GetMany{GetMany: &pb.GetManyRequest{Tenant: tenant, Keys: k.keys(record)}}}
 	default:
 		ops := []*pb.Op{{Key: key, Value: k.data.documents()[k.draw()]}}
+		if k.verb == order {
+			ops = append(ops, &pb.Op{Key: key, Next: &pb.Next{Sequence: "order-no", Path: "/no"}})
+		}
 		return &pb.Request{Body: &pb.Request_Commit{Commit: &pb.CommitRequest{Tenant: tenant, Ops: ops}}}
 	}
 }
@@ -107,7 +121,7 @@ func (k requestKind) isRight(record int, answer any) bool {
 		}
 		return right
 	case *pb.CommitResponse:
-		return answer.Token != ""
+		return answer.Token != "" && (k.verb != order || answer.Results[1].GetValue() > 0)
 	}
 	return false
 }
@@ -142,7 +156,7 @@ func measureRequests(ctx context.Context, binary string, kind requestKind) error
 			return err
 		}
 		for i, w := range ways {
-			if i == 0 || kind.verb == put {
+			if i == 0 || kind.verb == put || kind.verb == order {
 				time.Sleep(settleTime)
 			}
 			to := c.Regions["east"][0]

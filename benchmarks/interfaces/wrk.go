@@ -52,13 +52,26 @@ func appendForWrk(b []byte, kind requestKind, record int) []byte {
 		keys := strings.Join(kind.keys(record), `","`)
 		return fmt.Appendf(b, `/v1/tenants/%s/reads {"keys":["%s"]}`+"\n", data.tenant(record), keys)
 	}
+	if kind.verb == order {
+		const commit = `{"ops":[{"put":%q,"value":%s},{"next":"order-no","into":%[1]q,"path":"/no"}]}`
+		body := fmt.Sprintf(commit, data.key(record), data.documents()[kind.draw()])
+		return fmt.Appendf(b, "/v1/tenants/%s/commits %s\n", data.tenant(record), body)
+	}
 	b = fmt.Appendf(b, "/v1/tenants/%s/records", data.tenant(record))
 	switch kind.verb {
 	case get:
-		return fmt.Appendf(b, "/%s %s\n", data.key(record), data.documents()[record])
+		path := data.key(record)
+		if kind.latest {
+			path += "?latest=true"
+		}
+		return fmt.Appendf(b, "/%s %s\n", path, data.documents()[record])
 	case list:
 		last := data.documents()[record+kind.limit-1]
-		return fmt.Appendf(b, "?cursor=%s&limit=%d %s\n", data.key(record), kind.limit, last)
+		from := "cursor"
+		if kind.snapshot {
+			from = "snapshot=true&start"
+		}
+		return fmt.Appendf(b, "?%s=%s&limit=%d %s\n", from, data.key(record), kind.limit, last)
 	case reverse:
 		end := data.key(record + kind.limit)
 		return fmt.Appendf(b, "?end=%s&reverse=true&limit=%d %s\n", end, kind.limit, data.documents()[record])

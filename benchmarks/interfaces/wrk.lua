@@ -1,5 +1,5 @@
 -- Sends requests drawn from a file, each line of which has a path and a document.
--- Arguments: get, list, reverse, reads or put; the file; the bearer token.
+-- Arguments: get, list, reverse, reads, put or order; the file; the bearer token.
 --
 -- wrk does not say which request an answer belongs to. So a get must show one of the file's documents, a page must end
 -- with one, and a put or a read of many keys must give a token.
@@ -21,7 +21,7 @@ function init(args)
     documents[document] = true
     if verb == "put" then
       requests[#requests + 1] = wrk.format("PUT", path, headers, document)
-    elseif verb == "reads" then
+    elseif verb == "reads" or verb == "order" then
       requests[#requests + 1] = wrk.format("POST", path, headers, document)
     else
       requests[#requests + 1] = wrk.format("GET", path, headers)
@@ -35,6 +35,7 @@ end
 
 local function isRight(headers, body)
   if verb == "put" or verb == "reads" then return headers["Homeport-Token"] end
+  if verb == "order" then return body:find('{"value":', 1, true) end
   if verb == "get" then return documents[body] end
   return documents[body:sub(-1500):match('.*"value":(.*),"etag":') or ""]
 end
