@@ -60,7 +60,7 @@ func newRegion(c *cluster, name pb.Region, seeds []string) *region {
 func (r *region) choose(k *call, worst health) *node {
 	routes := r.routes.Load()
 	replicas, shard := routes.replicas(k.tenant)
-	if k.traits.writes {
+	if k.traits.writes || k.traits.atOwner { // Only a leader can answer it.
 		for _, n := range replicas {
 			if n != k.node && n.health() <= worst {
 				return n

@@ -10,7 +10,7 @@ import (
 
 // traits is what may safely be done with a call. It begins as its request's pb.Traits, which explains the fields.
 type traits struct {
-	writes, repeatable, appliedOnce           bool
+	writes, repeatable, appliedOnce, atOwner  bool
 	roams, staysOnceSent, patient, diagnostic bool
 	// prompt: a replica answers it at once, so its wait is a measure of the node.
 	prompt bool
@@ -22,6 +22,7 @@ func traitsOf(r *pb.Request) traits {
 		writes:        of.Has(pb.Writing),
 		repeatable:    !of.Has(pb.Unrepeatable),
 		appliedOnce:   of.Has(pb.AppliedOnce),
+		atOwner:       of.Has(pb.AtOwner),
 		roams:         of.Has(pb.Roaming) && !r.Far, // The other region's other region is this one.
 		staysOnceSent: of.Has(pb.StayingOnceSent),
 		patient:       of.Has(pb.Patient),

@@ -28,7 +28,14 @@ func TestOnlyAPinnedCallDiesWithItsRegion(t *testing.T) {
 	// After a takeover, West deletes no tenant that East had yet to hear of.
 	_, err = program.Put(t.Context(), "shop", "k", []byte("1"), client.Both())
 	c.Must(err)
+	_, err = program.CreateTenant(t.Context(), "stall", pb.East)
+	c.Must(err)
+	_, err = program.Put(t.Context(), "stall", "k", []byte("1"), client.Safe())
+	c.Must(err)
 	c.Must(c.Kill("east"))
+	if latest := c.Do("gateway-west", "GET", "/v1/tenants/stall/records/k?latest=true", ""); latest.Body != "1" {
+		t.Errorf("a read of the latest was not held until the takeover: %+v", latest)
+	}
 	_, err = program.Put(t.Context(), "shop", "k", []byte("2"), client.Safe()) // It is held until the takeover.
 	c.Must(err)
 
