@@ -44,13 +44,14 @@ func reapply(t *testing.T, path string) {
 
 	// Its peers never start, so the replica applies nothing of its own.
 	var s *Shard
+	var group *replica.Group
 	world := sim.NewWorld(1)
 	m := world.Start("a", machine.Peer{Site: machine.Site(region), Address: "a"}, 0)
 	host, err := replica.Open(m, replica.Config{
 		FS: memfs.New(), Dir: "data", Cluster: "test", MemoryBytes: 16 << 20,
 		Resolve: func(string) (machine.Peer, bool) { return machine.Peer{}, false },
 		NewStateMachine: func(g *replica.Group) replica.StateMachine {
-			s = New(m, g, unobserved{}, &compression.Library{}, &TenantMemory{})
+			s, group = New(m, g, unobserved{}, &compression.Library{}, lastArgumentOf(New)), g
 			return s
 		},
 	})
@@ -76,14 +77,14 @@ func reapply(t *testing.T, path string) {
 		if e.Restart != nil && os.Getenv("NARROW") == "true" {
 			check(json.Unmarshal([]byte(`{"Narrow": true}`), e.Restart))
 		}
-		b := s.group.Store().Batch()
+		b := group.Store().Batch()
 		if s.Apply(b, slices.Values([]replica.Entry{e})) != nil { // The recorded replica was sent a snapshot.
 			fmt.Printf("LOG %s entry %d fails\n", path, n)
 			return
 		}
 		s.Applied(b)
 		sums := map[string]uint32{}
-		check(s.group.Store().Scan(afterState, end, func(key, value []byte) bool {
+		check(group.Store().Scan(afterState, end, func(key, value []byte) bool {
 			table := fmt.Sprintf("%q", key[len(prefix):min(len(key), len(prefix)+1)])
 			sums[table] = crc32.Update(crc32.Update(sums[table], crc32.IEEETable, key), crc32.IEEETable, value)
 			return true
@@ -91,6 +92,9 @@ func reapply(t *testing.T, path string) {
 		fmt.Printf("LOG %s entry %d, %.100x, leaves %v%s\n", path, n, e.Data, sums, fieldsOf("", s.State().ProtoReflect()))
 	}
 }
+
+// lastArgumentOf returns a zero of a type that the releases declare in different packages.
+func lastArgumentOf[A, B, C, D, Last any](func(A, B, C, D, *Last) *Shard) *Last { return new(Last) }
 
 // fieldsOf spells out the shard's state, so that a difference names its field.
 func fieldsOf(path string, message protoreflect.Message) string {
