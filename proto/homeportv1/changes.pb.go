@@ -332,7 +332,8 @@ type Change struct {
 	Token string `protobuf:"bytes,5,opt,name=token,proto3" json:"token,omitempty"`
 	// Puts and, in a write, deletes.
 	Ops []*Op `protobuf:"bytes,6,rep,name=ops,proto3" json:"ops,omitempty"`
-	// When the owner made a write, or created or deleted a tenant, by its calendar. It need not rise with seq.
+	// Of a write: when its owner made it, by that machine's calendar. It need not rise with seq. With for_archive, every
+	// item that comes from a log has it.
 	UnixMs int64 `protobuf:"varint,7,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
 	// Of a write: the name of the credential that made it. A write from before the upgrade to 0.4.0 has none.
 	By string `protobuf:"bytes,8,opt,name=by,proto3" json:"by,omitempty"`

@@ -2,6 +2,8 @@ package contract
 
 import (
 	"fmt"
+	"regexp"
+	"strings"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials/insecure"
@@ -39,21 +41,29 @@ func testChanges(t trial) {
 		{`{"check": "a"}`, ""},
 	} {
 		saved := t.do("east-0", "POST ~/commits", commitOf(c.sent), "Homeport-Durability", "both").is(200)
-		want := fmt.Sprintf(`[{"kind":"write","tenant":"changes","seq":%d,"epoch":%s,"token":%s,"ops":[%s]}]`,
+		want := fmt.Sprintf(`[{"kind":"write","tenant":"changes","seq":%d,"epoch":%s,"token":%s,"by":"bootstrap","unix_ms":DATE,"ops":[%s]}]`,
 			i+1, saved.raw("epoch"), saved.raw("token"), c.shown)
-		equal(t, "a write", t.changes(nodes[2*i], query, &cursor, 1, own...), want)
+		got := fmt.Sprint(t.changes(nodes[2*i], query, &cursor, 1, own...))
+		equal(t, "a write", regexp.MustCompile(`\b\d{13}\b`).ReplaceAllString(got, "DATE"), want)
 		t.everywhere(nodes, "GET ~/records/a", 200, saved.after()...)
 	}
 	equal(t, "a feed without a cursor", t.changes("east-1", query, &fresh, 2), `[{"kind":"reset","tenant":"changes","seq":3} `+
 		`{"kind":"records","tenant":"changes","ops":[{"put":"a","value":{"n":  3}}]}]`)
 	idle := t.do("west-2", "GET /v1/changes?tenant=changes&wait=50ms&cursor="+cursor, "").is(200).has("items", "[]")
 	equal(t, "an empty page has a cursor", idle.text("next") != "", true)
+	equal(t, "its lag is known", regexp.MustCompile(`^\d{1,3}(\.\d+)?$`).MatchString(idle.raw("lag_seconds")), true)
 	t.do("east-0", "GET /v1/changes?cursor=", "").is(200)
+
+	const later = query + "&from=now&gap=fail"
+	fresh = t.do("east-2", "GET /v1/changes?wait=30s&"+later, "", own...).is(200).has("items", "[]").text("next")
+	t.do("east-0", "PUT ~/records/c", "1").is(200)
+	equal(t, "what follows from=now", strings.HasPrefix(t.changes("west-1", later, &fresh, 1, own...)[0],
+		`{"kind":"write","tenant":"changes","seq":4,`), true)
 
 	for _, bad := range []string{
 		"cursor=x", "cursor=" + cursor, query + "&cursor=" + cursor[:len(cursor)-4], query + "&partition=0/2&cursor=" + cursor,
 		"partition=2/2", "partition=0/0", "partition=1", "partition=-1/2", "partition=0/99999999999",
-		"tenant=a%20b", "limit=0", "limit=1001", "wait=soon", "after=1",
+		"tenant=a%20b", "limit=0", "limit=1001", "wait=soon", "after=1", "from=then", "gap=skip",
 	} {
 		t.do("east-0", "GET /v1/changes?"+bad, "").refused(400, "invalid")
 	}
@@ -109,6 +119,19 @@ func (t trial) streamEverything(secret string) {
 	for _, tenant := range has {
 		records += len(tenant.Records)
 	}
+	later, err := pb.NewHomeportClient(conn).Changes(ctx, &pb.ChangesRequest{Tenant: &t.tenant, FromNow: true, FailOnGap: true})
+	t.cluster.Must(err)
+	first, err := later.Recv()
+	t.cluster.Must(err)
+	equal(t, "the items of the first page from now", len(first.Items), 0)
+	t.do("east-0", "PUT ~/records/later", "2").is(200)
+	var items []*pb.Change
+	for len(items) == 0 {
+		page, err := later.Recv()
+		t.cluster.Must(err)
+		items = page.Items
+	}
+	equal(t, "the write after that", fmt.Sprint(items[0].Seq, items[0].By, items[0].UnixMs > 0), "3bootstraptrue")
 	t.converged().has("tenants", fmt.Sprint(len(has)), "records", fmt.Sprint(records))
 
 	t.do("west-0", "DELETE /v1/credentials/reader", "").is(200)

@@ -189,7 +189,7 @@ func (f *feeding) changeOf(e *shardpb.Entry) (item *pb.Change) {
 	default:
 		return nil
 	}
-	if !f.Allows(release.Rolling) {
+	if !f.Allows(release.Rolling) || item.Kind != pb.ChangeWrite && !f.q.ForArchive {
 		return item
 	}
 	item.UnixMs, item.By = e.UnixMs, e.By
