@@ -135,7 +135,7 @@ func (n *node) heard(batch *pb.ResponseBatch, responses ...[]byte) {
 // deliver gives each response to its call, unless that is nil.
 func (n *node) deliver(calls []*call, responses [][]byte) {
 	var lent record
-	judged := false
+	judged, now := false, clock()
 	for i, k := range calls {
 		if k == nil {
 			continue
@@ -151,6 +151,9 @@ func (n *node) deliver(calls []*call, responses [][]byte) {
 			n.mu.Lock()
 			n.idleTicks = 0
 			n.mu.Unlock()
+		}
+		if response.GetCommit() != nil {
+			n.region.written.note(k.tenant, now)
 		}
 		ends := k.endsWith(response)
 		k.answered(response)

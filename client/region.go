@@ -27,6 +27,7 @@ type region struct {
 	direct      atomic.Bool  // its addresses have turned out to be those of nodes, and not of gateways
 	trouble     trouble
 	crowd       crowd
+	written     recentWrites
 }
 
 func (r *region) silence() time.Duration { return clock() - time.Duration(r.heard.Load()) }
@@ -71,6 +72,9 @@ func (r *region) choose(k *call, worst health) *node {
 		if n := routes.named[k.holder]; n != nil && n != k.node && n.health() <= worst {
 			return n
 		}
+	}
+	if k.hasToken && r.written.has(k.tenant) && leaderServes(replicas, shard, k.node) {
+		return replicas[0]
 	}
 	if n := reader(replicas, shard, k.node); n != nil {
 		return n

@@ -19,6 +19,8 @@ const (
 	LeaderChange = UnsteadyDownAfter + ElectionRound
 	// failedElections is the most that two failed elections add to that. Each waits up to twice its round.
 	failedElections = 2*ElectionRound + 4*ElectionRound
+	// Lump is how long a busy leader may leave a follower without what no commit needs it to have.
+	Lump = 20 * time.Millisecond
 	// StaleAfter is how long a replica counts as current once it has proved that it is.
 	StaleAfter = 3 * time.Second
 )

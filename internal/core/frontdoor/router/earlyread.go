@@ -50,6 +50,9 @@ func (r *reader) betterAtLeader(j *job, s *shard.Shard) bool {
 func (r *reader) await(j *job, s *shard.Shard, until machine.Instant) {
 	p := &parked{job: j, awaited: reads.AwaitedBy(j.GetRequest())}
 	r.early[s.ID] = append(r.early[s.ID], p)
+	if p.awaited.IsWriteOf(r.region) { // One of the other region's waits for the link, which takes longer than a lump.
+		s.Group.Hurry()
+	}
 	p.timeout = r.deadlines.At(until, func() {
 		if p.job != nil {
 			p.job = nil // wake drops it; a search here would make many waits cost the square of their number

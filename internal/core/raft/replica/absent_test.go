@@ -472,7 +472,9 @@ func TestAnotherRestartDoesNotStandInForTheReportOfARivalHistory(t *testing.T) {
 	_ = c.leader(0).propose()
 	c.Run(time.Second)
 	c.killProcess(c.nodes[1:]...)
-	c.start(c.nodes...)
+	c.start(c.nodes[1:]...)
+	c.await("b and c to meet", time.Second, func() bool { return c.node("b").host.Up("c") && c.node("c").host.Up("b") })
+	c.start(a) // Both then have its report before it erases itself.
 	c.await("a's suspected loss", time.Second, func() bool {
 		l := a.lists[0]
 		return l != nil && l.group.log.head.Forked && l.group.verifier.suspectedLoss.lossy

@@ -64,6 +64,7 @@ type applier struct {
 
 	committed   []*raftpb.Message // Raft's requests to apply entries, until all their entries are applied
 	listed      bool              // among the host's unapplied
+	inLump      bool              // among those that wait for the next lump
 	lastJobTook time.Duration
 	jobBytes    int  // see SetJobBytes
 	notice      Need // of the next entry, if that was committed after its notice

@@ -91,6 +91,13 @@ func (el *elector) awaitElection(wait ticks) {
 	el.wake()
 }
 
+// outrank has a replica with no leader stop waiting for the try of a candidate whose log is worse, as a standby's is.
+func (el *elector) outrank(candidate position) {
+	if el.leader == nil && el.lead == nil && el.campaigns == 0 && el.holder.held == nil && candidate.before(el.log.last()) {
+		el.campaignAt = min(el.campaignAt, el.host.now)
+	}
+}
+
 func (el *elector) maybeCampaign() {
 	h := el.host
 	if el.node == nil || el.leader != nil || h.now < el.campaignAt || el.log.last().before(el.verifier.bestLog) {

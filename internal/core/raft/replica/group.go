@@ -148,6 +148,7 @@ func (g *Group) screen(from *peer, e envelope) bool {
 		if from == g.leader && m.GetTerm() > g.term() {
 			g.elector.forgetLeader() // it would not be asking if it still led
 		}
+		g.elector.outrank(position{m.GetLogTerm(), m.GetIndex()})
 		g.verifier.checkLeader() // Raft refuses the vote while this replica knows a leader
 		if (position{m.GetLogTerm(), m.GetIndex()}).before(g.verifier.bestLog) {
 			return false

@@ -100,6 +100,8 @@ type Host struct {
 	rounds     *machine.Throttle
 	proposing  []*Group // in the next round
 	lingering  []*Group // for a later one
+	cadence    cadence
+	lumps      lumps
 	readBacks  readBackQueue
 	scans      keyScans
 
@@ -179,6 +181,7 @@ func Open(m machine.Machine, c Config) (*Host, error) {
 	h := &Host{m: m, config: c, name: m.Self().Name, groups: map[GroupID]*Group{}, peers: map[uint64]*peer{}, now: 1}
 	h.syncer = syncer{host: h, open: 1}
 	h.peerSet = h.newPeerSet()
+	h.lumps.host = h
 	h.leftAt = map[GroupID]uint32{}
 	h.rounds = machine.NewThrottle(m, shortestRound, h.round)
 	h.pressure.Store(&Pressure{})

@@ -11,7 +11,7 @@ import (
 	"tidewell.dev/homeport/internal/machine"
 )
 
-const heartbeatEvery = 2 // ticks, while some follower lacks something
+const heartbeatEvery = 2 // ticks, while some follower is overdue
 
 // leadership is what a replica keeps for one term as leader.
 type leadership struct {
@@ -35,6 +35,10 @@ type leadership struct {
 
 	// recentCommit is the commit index of the tick before last. A follower that has it is caught up.
 	recentCommit, nextRecentCommit uint64
+	// recentEnd is the log's last index at that tick.
+	recentEnd, nextRecentEnd uint64
+	// pair is the two followers, if at the last tick either could have done without the other. See standby.go.
+	pair [2]*peer
 
 	// waitingSince is since when the commit index has stood at waitingAt, short of the log's end, or zero.
 	waitingSince machine.Instant
@@ -232,16 +236,20 @@ func (rep *replicator) tendLeadership() bool {
 	}
 	l := rep.lead
 	l.recentCommit, l.nextRecentCommit = l.nextRecentCommit, rep.log.head.Commit
-	lacking := len(l.barriers) > 0
-	for _, node := range rep.others() {
+	l.recentEnd, l.nextRecentEnd = l.nextRecentEnd, rep.log.last().index
+	lacking, overdue := len(l.barriers) > 0, len(l.barriers) > 0
+	others := rep.others()
+	for _, node := range others {
 		if rep.host.Up(node) {
 			f, p := rep.follower(node), rep.progress(node)
 			rep.snapshotter.tendOutgoing(node, f, p)
 			lacking = lacking || p.Match < rep.log.last().index || f.commit < rep.log.head.Commit || !f.sound
+			overdue = overdue || p.Match < l.recentEnd || f.commit < min(l.recentCommit, rep.log.head.Commit) || !f.sound
 		}
 	}
+	rep.pairFollowers(others)
 	// Heartbeats are what repairs lost messages: an answer to one makes Raft send again.
-	if lacking && rep.host.now%heartbeatEvery == 0 {
+	if overdue && rep.host.now%heartbeatEvery == 0 {
 		rep.node.Tick()
 		rep.pipeline.touch()
 	}

@@ -139,7 +139,7 @@ func (p *peer) Changed() {
 func (p *peer) Ending() { p.host.turn() }
 
 func (p *peer) Replaced() {
-	p.link = link{}
+	p.link = link{standby: standby{lateAt: p.host.m.Now()}}
 	p.path = health.Path{}
 	p.metMajorityAt = 0
 	for _, g := range p.host.sorted {

@@ -72,6 +72,7 @@ func (h *Host) endLingering() {
 }
 
 func (h *Host) round() {
+	h.cadence.noteRound(h.m.Now())
 	for _, g := range h.proposing {
 		g.pipeline.inRound = false
 		if !h.closed && g.lead != nil {

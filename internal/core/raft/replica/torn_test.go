@@ -101,6 +101,7 @@ func TestAStandingWordDoesNotCoverALastWriteThatTheWatermarkShowsSynced(t *testi
 	c.isolate(third)
 	store, log := b.host.logs, b.lists[0].group.log
 	last := log.last().index
+	store.SegmentBytes = 1 << 20       // Only the last segment can be torn, so the write must not fill it.
 	b.syncTime = 20 * time.Millisecond // so that it dies before the write that follows, and its log reaches the watermark
 	c.burst(0, 1)
 	c.await("b to log the value", time.Second, func() bool { return log.last().index > last && store.Readable(log.slot(last+1).At) })

@@ -62,6 +62,7 @@ func (h *Host) turn() {
 	for _, p := range h.peerList {
 		p.flushWhenDue()
 	}
+	h.lumps.releaseIfDue()
 	h.startApplying()
 	h.startReadBacks()
 
@@ -98,7 +99,7 @@ func (pl *pipeline) collect() {
 			pl.respondAfterSync(m.Responses)
 		case raftpb.MsgStorageApply:
 			pl.applier.committed = append(pl.applier.committed, m)
-			pl.applier.applySoon()
+			pl.applier.applyInTime()
 		default:
 			pl.send(m)
 		}
@@ -123,20 +124,18 @@ func (pl *pipeline) persist(ready raft.Ready) {
 
 func (pl *pipeline) respondAfterSync(responses []*raftpb.Message) {
 	for _, m := range responses {
-		switch {
-		case m.GetType() == raftpb.MsgStorageAppendResp:
+		if m.GetType() == raftpb.MsgStorageAppendResp {
 			// This only tells Raft that it can read the entries back. What counts toward a commit is
 			// the acknowledgement that waits below. So a leader whose followers sync first need not
 			// wait for its own disk.
 			_ = pl.node.Step(m)
-		case !pl.repeatsAck(m):
+		} else {
 			pl.host.syncer.hold(pl.Group, m)
 		}
 	}
 }
 
-// repeatsAck spots the answer to an append that only carried a commit index. It would tell the
-// leader nothing.
+// repeatsAck spots the answer to an append that only carried a commit index. No commit waits for it.
 func (pl *pipeline) repeatsAck(m *raftpb.Message) bool {
 	if m.GetType() != raftpb.MsgAppResp || m.GetReject() || m.GetIndex() == 0 || pl.lead != nil {
 		return false
@@ -167,7 +166,14 @@ func (pl *pipeline) send(m *raftpb.Message) {
 			e.suspectedLoss = pl.verifier.owed
 		}
 	}
-	to.send(e)
+	switch {
+	case m.GetType() == raftpb.MsgApp && len(m.Entries) == 0, pl.repeatsAck(m):
+		to.sendLater(e)
+	case pl.replicator.canSpare(to, m):
+		to.withhold(pl.Group, e)
+	default:
+		to.send(e)
+	}
 }
 
 func (pl *pipeline) finishTurn() {

@@ -217,6 +217,9 @@ func AwaitedBy(request *pb.Request) Awaited {
 	return Awaited{request.GetReadLog(), token}
 }
 
+// IsWriteOf reports whether a read waits for a write that a region has made.
+func (a Awaited) IsWriteOf(region pb.Region) bool { return a.log == nil && a.token.Origin == region }
+
 // Awaits reports whether a read would still be Early. It does not touch the store.
 func (s *Replica) Awaits(a Awaited) bool {
 	switch v := s.Behind.Load(); {

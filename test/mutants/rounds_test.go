@@ -1,0 +1,26 @@
+package mutants
+
+var roundsMutants = []mutant{
+	{
+		"rounds: let a late entry wait for the standby's lump",
+		[]edit{{"raft/replica/link.go", "min(due, hedgeAt)", "max(due, min(due, hedgeAt))"}},
+		catcher{"internal/core/raft/replica", "TestAFollowerThatFailsDelaysOneRound"},
+	},
+	{
+		"rounds: keep a slow follower as the one that commits",
+		[]edit{{"raft/replica/standby.go", "w.other.lateAt = now", ""}},
+		catcher{"internal/core/raft/replica", "TestAFollowerThatFailsDelaysOneRound"},
+	},
+	{
+		"rounds: let a reader wait for a lump",
+		[]edit{{"raft/replica/link.go", "p.hearHurry()", ""}},
+		catcher{"internal/core/raft/replica", "TestAFollowerHurriesForAReader"},
+	},
+	{
+		"rounds: wait for a standby to have its try at an election",
+		[]edit{{"raft/replica/election.go", "el.campaignAt = min(el.campaignAt, el.host.now)", ""}},
+		catcher{"internal/core/raft/replica", "TestABusyLeaderIsReplacedAsSoonWhicheverFollowerStandsBy"},
+	},
+}
+
+func init() { mutants = append(mutants, roundsMutants...) }
