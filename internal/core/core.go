@@ -73,6 +73,7 @@ type Config struct {
 	SnapshotPieceBytes int
 	LongestTick        time.Duration
 	FilterDelay        time.Duration
+	ActsLarge          bool
 
 	Version     string
 	NewestLevel release.Level
@@ -112,7 +113,7 @@ func Start(m machine.Machine, c Config) (*Core, error) {
 		RetentionBeforeUpgrade: cmp.Or(c.LogRetention, limits.BriefRetention),
 		BudgetBytes:            cmp.Or(c.LogBudgetBytes, DefaultLogBudgetBytes),
 		UndoStepEntries:        c.UndoStepEntries, SnapshotPieceBytes: c.SnapshotPieceBytes, LargeBatchBytes: c.HandoverBytes / 4,
-		WindowBytes: mirror.WindowBytesFor(c.MemoryBytes), LongestTick: c.LongestTick,
+		WindowBytes: mirror.WindowBytesFor(c.MemoryBytes), LongestTick: c.LongestTick, ActsLarge: c.ActsLarge,
 	})
 	mismatches := func() (alarms []string) {
 		if c.Mismatches != nil {
@@ -146,7 +147,7 @@ func Start(m machine.Machine, c Config) (*Core, error) {
 		RemoteReplicas: link.RemoteReplicas, Recall: rebuild.Recall, Unsent: link.Unsent,
 		Rebuild: rebuild.FromProposals, Scavenge: rebuild.Scavenge, Splice: rebuild.Splice, Adjoins: rebuild.Adjoins,
 		Labelled: salvage.NeedsLabel, ContentBytes: shard.DocumentBytes,
-		Isolated: l.Isolated, HasWitness: c.Witness != "",
+		Isolated: l.Isolated, HasWitness: c.Witness != "", ActsLarge: c.ActsLarge,
 		NoSuccessorIsHidden: l.NoSuccessorIsHidden, DirectoryInForce: d.InForce,
 		CanReseed: func(id replica.GroupID, summary []byte) bool {
 			if id == replica.DirectoryGroup {
@@ -166,7 +167,7 @@ func Start(m machine.Machine, c Config) (*Core, error) {
 	}
 	link.CallRoll, link.Rescuing = host.CallRoll, host.Rescuing
 	link.Keeping = host.Keeping
-	link.Disk = host
+	link.Disk, link.Level = host, host.Level
 	driver := failover.New(m, d, l, r)
 	r.Start(host, driver)
 	core := &Core{region: m.Self().Site.Region(), host: host, directory: d, lease: l, router: r, driver: driver}

@@ -21,6 +21,8 @@ const (
 	failedElections = 2*ElectionRound + 4*ElectionRound
 	// Lump is how long a busy leader may leave a follower without what no commit needs it to have.
 	Lump = 20 * time.Millisecond
+	// Rest is the longest that a node with many shards leaves one of them unattended.
+	Rest = 6 * RaftHeartbeat
 	// StaleAfter is how long a replica counts as current once it has proved that it is.
 	StaleAfter = 3 * time.Second
 )
@@ -93,7 +95,7 @@ const (
 	_ = uint64(UnsteadyDownAfter - SteadyDownAfter)
 	// The death of a leader must interrupt no read, so the last proof, which is two heartbeats old, outlasts the
 	// change.
-	_ = uint64(StaleAfter - (2*RaftHeartbeat + LeaderChange))
+	_ = uint64(StaleAfter - (Rest + 2*RaftHeartbeat + LeaderChange))
 	// A write that arrives as its shard's leader dies must be proposed by the next one, and not refused.
 	_ = uint64(WriteWait - LeaderChange)
 	// A write that was proposed as its leader died must learn its outcome, even if two elections fail.

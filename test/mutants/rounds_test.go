@@ -21,6 +21,12 @@ var roundsMutants = []mutant{
 		[]edit{{"raft/replica/election.go", "el.campaignAt = min(el.campaignAt, el.host.now)", ""}},
 		catcher{"internal/core/raft/replica", "TestABusyLeaderIsReplacedAsSoonWhicheverFollowerStandsBy"},
 	},
+	oneEdit("rest: go on repeating a beat after a write",
+		"shard/mirror/mirror.go", "	k.stir()\n", "", catcher{"test/stories/mirroring", "TestARestingShardsLagGrowsOnceItsWriteIsLost"}),
+	oneEdit("rest: leave out what the previous release needs",
+		"shard/mirror/rest.go", " && mr.Level() >= release.Rolling", " && release.Rolling > 0", catcher{"test/stories/mirroring", "TestNoShardRestsBeforeTheUpgrade"}),
+	oneEdit("rest: take a standing that is left out for withdrawn",
+		"raft/replica/standings.go", "case heartbeat.LeavesOutResting:", "case false:", catcher{"test/stories/mirroring", "TestIdleShardsRestAndStayCurrent"}),
 }
 
 func init() { mutants = append(mutants, roundsMutants...) }

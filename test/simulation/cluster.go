@@ -123,8 +123,8 @@ func (r *run) config(p *process) core.Config {
 		GRPC: p.name + ":7001", HTTP: "http://" + p.name + ":7002",
 		ReplaceAfter: r.replaceAfter, VouchAfter: r.vouchAfter, ManualFailover: r.manualFailover, Lease: pick(r.leasePlan, r.leases...),
 		LogRetention: r.logRetention, LogBudgetBytes: r.logBudgetBytes, UndoStepEntries: r.undoStepEntries, SnapshotPieceBytes: r.pieceBytes,
-		StepTenants: r.stepTenants,
-		Watermark:   p.watermark[:], TenantCacheBytes: r.tenantCacheOf(p), NameIsNew: p.boots == 1,
+		StepTenants: r.stepTenants, ActsLarge: r.actsLarge,
+		Watermark: p.watermark[:], TenantCacheBytes: r.tenantCacheOf(p), NameIsNew: p.boots == 1,
 		Traffic: func() *pb.NodeTraffic { return &pb.NodeTraffic{Node: p.name} },
 	}
 	c.NewestLevel = r.newestLevelOf(p)

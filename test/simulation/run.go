@@ -229,6 +229,7 @@ func newRun(seed uint64, logs slog.Handler, draw func(*rand.Rand) setting) *run 
 		r.stepTenants = drawStepTenants(rand.New(rand.NewPCG(seed, 620)))
 	}
 	r.pieceBytes = drawPieceBytes(rand.New(rand.NewPCG(seed, 20)))
+	r.actsLarge = rand.New(rand.NewPCG(seed, 1640)).IntN(3) == 0
 	r.witnessHasFolder = rand.New(rand.NewPCG(seed, 83)).IntN(4) != 0
 	r.leasePlan = rand.New(rand.NewPCG(seed, 42))
 	r.leases = drawLeases(r.leasePlan)

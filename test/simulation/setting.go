@@ -32,6 +32,9 @@ type setting struct {
 	// vouchAfter is zero unless the operator has given the standing word that no disk is ever an old copy.
 	vouchAfter time.Duration
 
+	// actsLarge says that shards rest and followers get lumps, as on a busy node with many shards.
+	actsLarge bool
+
 	// witnessHasFolder says that the witness keeps its list of histories in a file.
 	witnessHasFolder bool
 

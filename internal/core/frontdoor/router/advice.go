@@ -72,7 +72,7 @@ func (a *advice) showsNothing() (nothing bool) {
 // taken over, can answer. Clients do better there even if this node cannot reach it.
 func (a *advice) withholdsAsDeposed() bool {
 	deposed := a.lease.Standing().Deposed == a.region
-	for s := range a.local.all {
+	for s := range a.mirror.Unsettled {
 		if account := s.ShardState(); (deposed || account.CatchingUp()) && (!account.Readable() || account.Regaining()) && !s.MovedAway() {
 			return true
 		}

@@ -36,12 +36,13 @@ func (b *behind) review() {
 	now, topology, before := b.m.Now(), b.directory.Near(), *b.shards.Load()
 	isSelf := func(member int) bool { return topology.Members[member].Name == b.m.Self().Name }
 	var shards []uint32
+	sick := b.local.host != nil && b.local.host.Health().Sick
 	for id := range uint32(len(b.local.shards)) {
 		until := now
 		if _, was := slices.BinarySearch(before, id); was {
 			until = now.Add(limits.StaleAfter - caughtUpWithin)
 		}
-		if s := b.local.shards[id].Load(); s != nil && s.Current(until) && !b.local.host.Health().Sick {
+		if s := b.local.shards[id].Load(); s != nil && s.Current(until) && !sick {
 			continue
 		}
 		// A node that has yet to hear from its directory may be placed anywhere.

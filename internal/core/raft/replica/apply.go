@@ -247,7 +247,13 @@ func (j *applyJob) finish() {
 		g.log.saveHeadWith(j.applied)
 	}
 	g.checker.count(j)
+	if j.applied.Index/stirringEntries != g.applied.Index/stirringEntries {
+		g.seat.Stir()
+	}
 	g.applied = j.applied
+	if g.membership() != before || j.comparison != 0 {
+		g.stir()
+	}
 	if g.membership() != before && g.node != nil {
 		g.memberKeeper.switchMembership(before)
 	}
@@ -265,6 +271,7 @@ func (j *applyJob) finish() {
 		g.checker.takePart(j.comparison)
 	}
 	g.pipeline.finishTurn()
+	g.prover.followJob()
 	g.repairer.checkpointIfAdvanced()
 	g.host.saveLargest()
 }

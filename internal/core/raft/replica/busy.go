@@ -50,7 +50,7 @@ func (g *Group) release() {
 // never notice it. Nor can the leader hand over in the usual way, which begins by applying all that it has proposed.
 func (h *Host) watchWorkers() {
 	for _, g := range h.sorted {
-		if g.lead != nil && g.node != nil && g.busy() && h.now-g.busySince > stuckFor && g.elector.replaceable() {
+		if g.busy() && g.lead != nil && g.node != nil && h.now-g.busySince > stuckFor && g.elector.replaceable() {
 			g.replicator.stepDown("it cannot apply its entries")
 		}
 	}

@@ -36,6 +36,7 @@ type comparisons struct {
 
 // Compare has a leader's voters compare all their keys. The state machine must be a Checksummer.
 func (g *Group) Compare(done func(Compared, error)) {
+	g.stir()
 	if !g.established() {
 		done(Compared{}, ErrNotLeader)
 		return

@@ -32,6 +32,8 @@ type currency struct {
 	unapplied []commitProof
 	// linkedUntil is limits.StaleAfter past the last time that the replica was current and had no broken link.
 	linkedUntil machine.Instant
+	// readyUntil is how long the replica lets its node be ready, as last worked out.
+	readyUntil int64
 	// keptUp says that its lag counts against the node. See health.go.
 	keptUp bool
 }
@@ -43,19 +45,12 @@ type commitProof struct {
 	madeAt machine.Instant
 }
 
-// standings is what a peer's latest heartbeat said.
-type standings struct {
-	clock machine.Instant // the peer's, to be echoed
-	// after is an instant, on this node's clock, after which the heartbeat was written.
-	after  machine.Instant
-	groups map[GroupID]*replicapb.Standing
-}
-
 // prover keeps up a replica's proof that it is current.
 type prover struct {
 	*Group
 
 	currency
+	standings []heardStanding
 }
 
 // Current reports whether the replica is current at an instant. Safe from any goroutine.
@@ -94,11 +89,17 @@ func (h *Host) reviewReadiness() {
 		until = int64(h.syncer.began.Add(limits.StaleAfter))
 	}
 	for _, g := range h.sorted {
-		if g.prover.needed() {
-			until = min(until, g.prover.dependableUntil(), int64(g.prover.linkedUntil))
-		}
+		until = min(until, g.prover.readyUntil)
 	}
 	h.readyUntil.Store(until)
+}
+
+// noteReadiness must follow any change to what it reads, before the host's next review.
+func (pv *prover) noteReadiness() {
+	pv.readyUntil = math.MaxInt64
+	if pv.needed() {
+		pv.readyUntil = min(pv.dependableUntil(), int64(pv.linkedUntil))
+	}
 }
 
 // needed reports whether the group counts on this node, or may.
@@ -144,78 +145,13 @@ func (pv *prover) reportsCurrent(voter, other string) bool {
 
 // BrokenLinks names the nodes that this one is not ready for want of a link to.
 func (h *Host) BrokenLinks() (nodes []string) {
+	now := h.m.Now()
 	for _, g := range h.sorted {
-		if g.prover.needed() && g.prover.dependable() && h.m.Now() >= g.prover.linkedUntil {
+		if now >= g.prover.linkedUntil && g.prover.needed() && g.prover.dependable() {
 			nodes = union(nodes, g.prover.brokenLinks())
 		}
 	}
 	return nodes
-}
-
-// standing returns nil for a replica that may have forgotten its term.
-func (pv *prover) standing() *replicapb.Standing {
-	if !pv.verifier.compared || pv.eraser.erasing {
-		return nil
-	}
-	s := &replicapb.Standing{Group: uint32(pv.id), RecoveryGeneration: pv.recoveryGeneration(), Term: pv.term(), RestartId: pv.historian.newestRestartID(), Current: pv.dependable()}
-	if pv.lead != nil && pv.status.Leading && pv.status.RaftTerm == pv.term() {
-		s.Commit = pv.log.head.Commit
-	}
-	pv.checker.describe(s)
-	return s
-}
-
-func (h *Host) standingsFor(p *peer) (list []*replicapb.Standing) {
-	for _, g := range h.sorted {
-		if _, member := changeFor(g.membership(), p.Name); member {
-			if s := g.prover.standing(); s != nil {
-				s.Missing = g.prover.missingVoters(p.Name)
-				g.checker.tellThirdRelease(s, p.Name)
-				list = append(list, s)
-			}
-		}
-	}
-	return list
-}
-
-// missingVoters returns the voters that are not known to be current, apart from this replica and the one that is to be told.
-func (pv *prover) missingVoters(told string) (nodes []string) {
-	for _, node := range pv.membership().GetVoters() {
-		if node != pv.host.name && node != told && !pv.knownCurrent(node) {
-			nodes = append(nodes, node)
-		}
-	}
-	return nodes
-}
-
-func (p *peer) hearStandings(heartbeat *replicapb.NodeHeartbeat) {
-	p.standings = standings{clock: machine.Instant(heartbeat.Clock)}
-	if heartbeat.Hears != p.host.m.Self().BootID {
-		return // it may echo another process's clock
-	}
-	p.standings.after, p.standings.groups = machine.Instant(heartbeat.Echo), make(map[GroupID]*replicapb.Standing, len(heartbeat.Standings))
-	for _, s := range heartbeat.Standings {
-		hearThirdRelease(s)
-		p.standings.groups[GroupID(s.Group)] = s
-		if g := p.host.groups[GroupID(s.Group)]; g != nil {
-			g.prover.proveCurrent()
-		}
-	}
-	p.host.reviewReadiness()
-}
-
-// standingOf returns where a member stood after some instant, or nil if that is not known. A member whose log has a
-// Restart that this one lacks may have gone on without it, and then its term says nothing of this replica's history.
-func (pv *prover) standingOf(node string) (_ *replicapb.Standing, after machine.Instant) {
-	if node == pv.host.name {
-		return pv.standing(), pv.host.m.Now()
-	}
-	if p := pv.host.peers[raftID(node)]; p != nil {
-		if s := p.standings.groups[pv.id]; s != nil && s.RecoveryGeneration == pv.recoveryGeneration() && pv.historian.holdsRestartID(s.RestartId) {
-			return s, p.standings.after
-		}
-	}
-	return nil, 0
 }
 
 // knownCurrent reports whether a member has lately said that it is a current voter.
@@ -225,16 +161,23 @@ func (pv *prover) knownCurrent(node string) bool {
 }
 
 // latestCommit makes a proof from the voters' standings. It has no instant if they prove nothing.
-func (pv *prover) latestCommit() (proof commitProof) {
+func (pv *prover) latestCommit(now machine.Instant) (proof commitProof) {
 	voters := pv.membership().GetVoters()
-	instants := make([]machine.Instant, len(voters))
-	for i, node := range voters {
-		if s, after := pv.standingOf(node); s != nil && s.Term <= pv.term() {
-			instants[i] = after
-			if s.Term == pv.term() && s.Commit != 0 {
-				proof = commitProof{index: s.Commit, by: after, madeAt: pv.host.m.Now()}
-			}
+	instants := make([]machine.Instant, 0, 4)
+	for _, node := range voters {
+		term, commit, known := pv.ownStanding()
+		after := now
+		if node != pv.host.name {
+			var s *replicapb.Standing
+			s, after = pv.standingOf(node)
+			term, commit, known = s.GetTerm(), s.GetCommit(), s != nil
 		}
+		if !known || term > pv.term() {
+			after = 0
+		} else if term == pv.term() && commit != 0 {
+			proof = commitProof{index: commit, by: after, madeAt: now}
+		}
+		instants = append(instants, after)
 	}
 	if proof.by != 0 {
 		proof.by = min(proof.by, reachedByMost(instants))
@@ -250,6 +193,7 @@ func reachedByMost(instants []machine.Instant) machine.Instant {
 
 // proveCurrent renews the replica's proof, as far as it can.
 func (pv *prover) proveCurrent() {
+	defer pv.noteReadiness()
 	if pv.status.Ready {
 		pv.checker.followLeader()
 	}
@@ -259,7 +203,23 @@ func (pv *prover) proveCurrent() {
 		return
 	}
 	now := pv.host.m.Now()
-	pv.unapplied = slices.DeleteFunc(append(pv.unapplied, pv.latestCommit()), func(proof commitProof) bool {
+	pv.unapplied = append(pv.unapplied, pv.latestCommit(now))
+	pv.useProofs(now)
+	if pv.Current(now) && len(pv.brokenLinks()) == 0 {
+		pv.linkedUntil = now.Add(limits.StaleAfter)
+	}
+}
+
+// followJob spares a resting replica the wait for its next turn, once it has applied what a proof was waiting for.
+func (pv *prover) followJob() {
+	if len(pv.unapplied) > 0 && pv.seat.Resting() && pv.unapplied[0].index <= pv.applied.Index {
+		pv.proveCurrent()
+	}
+}
+
+// useProofs makes the replica current by those that it has applied the commits of.
+func (pv *prover) useProofs(now machine.Instant) {
+	pv.unapplied = slices.DeleteFunc(pv.unapplied, func(proof commitProof) bool {
 		until := proof.by.Add(limits.StaleAfter)
 		if proof.by == 0 || until <= now {
 			return true
@@ -269,9 +229,6 @@ func (pv *prover) proveCurrent() {
 		}
 		return proof.index <= pv.applied.Index
 	})
-	if pv.Current(now) && len(pv.brokenLinks()) == 0 {
-		pv.linkedUntil = now.Add(limits.StaleAfter)
-	}
 }
 
 // Stalled reports whether the replica leads, has entries to commit, and has committed none for limits.StaleAfter.
@@ -289,8 +246,8 @@ func (pv *prover) watchCommits() {
 }
 
 // reviewCurrency runs before each round of heartbeats.
-func (h *Host) reviewCurrency() {
-	for _, g := range h.sorted {
+func (h *Host) reviewCurrency(groups []*Group) {
+	for _, g := range groups {
 		g.prover.proveCurrent()
 		if g.lead != nil {
 			g.prover.watchCommits()

@@ -9,6 +9,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"tidewell.dev/homeport/internal/core/raft/replica/replicapb"
+	"tidewell.dev/homeport/internal/core/rota"
 	"tidewell.dev/homeport/internal/core/storage"
 )
 
@@ -31,7 +32,9 @@ type Group struct {
 	busySince ticks    // zero unless a worker has the state machine. See busy.go.
 	queued    []func() // for when none has
 
-	awake bool
+	awake     bool
+	seat      *rota.Seat     // see rest.go
+	described *ReplicaReport // while it rests, or nil
 
 	// Each part keeps its own state. It embeds the Group for the fields above, and must name another part to use that
 	// one.
@@ -235,6 +238,7 @@ func (g *Group) publish() {
 	}
 	if s != g.status {
 		g.status = s
+		g.stir()
 		g.prover.proveCurrent()
 		g.host.reviewReadiness()
 		g.wake()

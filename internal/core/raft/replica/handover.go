@@ -26,15 +26,18 @@ type fitness struct {
 
 // reviewFitness runs before each round of heartbeats. A replica lags if it has not applied what was committed at the
 // round before.
-func (h *Host) reviewFitness() {
+func (h *Host) reviewFitness(groups []*Group) {
 	verdict := h.Health()
-	for _, g := range h.sorted {
+	for _, g := range groups {
 		// The directory's leader has little to do, and a new one costs the region a lease's renewal. So it may be Slow.
 		own := succession.Handicap{DiskFull: h.pressure.Load().OnReserve}
 		own.Slow = verdict.Sick || verdict.Slow && g.id != DirectoryGroup
 		own.NearlyFull = h.pressure.Load().DiskFull && g.id != DirectoryGroup
 		if h.config.Handicap != nil {
 			own.LinkFaults = h.config.Handicap(g.id)
+		}
+		if own != g.elector.fitness.handicap {
+			h.rota.StirAll() // What hinders one group mostly hinders all.
 		}
 		g.elector.fitness = fitness{handicap: own, lagging: g.applied.Index < g.elector.fitness.commit, commit: g.log.head.Commit}
 		if g.lead != nil && own != (succession.Handicap{}) {

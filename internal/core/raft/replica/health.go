@@ -20,7 +20,7 @@ func (h *Host) Health() health.Verdict { return h.judge.Verdict() }
 func (h *Host) Judge() *health.Judge { return &h.judge }
 
 // watchHealth runs once a tick.
-func (h *Host) watchHealth() {
+func (h *Host) watchHealth(groups []*Group) {
 	now := h.m.Now()
 	// A pause leaves a backlog, and so do bulk writes that outrun the checkpoints.
 	setBack := now.Sub(h.watchedAt) > time.Second || h.checkpointsBehind()
@@ -28,9 +28,11 @@ func (h *Host) watchHealth() {
 
 	sample := health.Sample{Syncing: h.since(h.syncer.busySince)}
 	for _, g := range h.sorted {
-		if g.node != nil {
+		if g.busy() && g.node != nil {
 			sample.Working = max(sample.Working, h.since(g.busySince))
 		}
+	}
+	for _, g := range groups {
 		if lag, counts := g.prover.lag(now, setBack); counts {
 			sample.Lag = max(sample.Lag, lag)
 			sample.HasLag = true
@@ -84,7 +86,7 @@ func (pv *prover) lag(now machine.Instant, setBack bool) (lag time.Duration, cou
 	}
 	for _, proof := range pv.unapplied {
 		if proof.index > pv.applied.Index {
-			return now.Sub(proof.madeAt), pv.keptUp
+			return max(now.Sub(proof.madeAt)-longestLump, 0), pv.keptUp // A sound follower waits for its lump too.
 		}
 	}
 	pv.keptUp = true
@@ -109,6 +111,11 @@ func (h *Host) situation() health.Situation {
 		}
 		s.Leads = s.Leads || g.lead != nil
 		s.Empty = s.Empty && g.verifier.unplaced()
+	}
+	for _, g := range h.rota.Due() {
+		if g.id == DirectoryGroup {
+			continue
+		}
 		for _, node := range g.placement {
 			p := h.peers[raftID(node)]
 			if p == nil || !p.JustHeard() || slices.Contains(met, p) || !slices.Contains(g.membership().GetVoters(), node) {

@@ -15,6 +15,7 @@ import (
 	"tidewell.dev/homeport/internal/core/raft/replica/peers"
 	"tidewell.dev/homeport/internal/core/raft/replica/replicapb"
 	"tidewell.dev/homeport/internal/core/raft/wal"
+	"tidewell.dev/homeport/internal/core/rota"
 	"tidewell.dev/homeport/internal/core/storage"
 	"tidewell.dev/homeport/internal/core/storage/engine"
 	"tidewell.dev/homeport/internal/limits"
@@ -80,6 +81,9 @@ type Config struct {
 	NoSuccessorIsHidden func() bool
 	// HasWitness says that a witness may yet do that.
 	HasWitness bool
+	// ActsLarge has the node behave as a busy one with many shards does (lumps.go, rest.go). It is off, since with few
+	// writes that only adds waits. The simulator sets it. See journal/decisions/shards-that-rest.md.
+	ActsLarge bool
 	// DirectoryInForce, if set, reports whether the node follows a directory that the lease has confirmed. See lineage.go.
 	DirectoryInForce func() bool
 }
@@ -115,6 +119,8 @@ type Host struct {
 
 	groups        map[GroupID]*Group
 	sorted        []*Group // replaced, never changed, so that it can be ranged over while groups come and go
+	rota          *rota.Rota[*Group]
+	stirredAt     ticks    // when a group last was
 	touched       []*Group // for the next turn
 	awake         []*Group // for the next tick
 	unapplied     []*Group // that may have committed entries, and no job
@@ -181,6 +187,7 @@ func Open(m machine.Machine, c Config) (*Host, error) {
 	h := &Host{m: m, config: c, name: m.Self().Name, groups: map[GroupID]*Group{}, peers: map[uint64]*peer{}, now: 1}
 	h.syncer = syncer{host: h, open: 1}
 	h.peerSet = h.newPeerSet()
+	h.rota = rota.New[*Group](restBeats, c.ActsLarge)
 	h.lumps.host = h
 	h.leftAt = map[GroupID]uint32{}
 	h.rounds = machine.NewThrottle(m, shortestRound, h.round)
@@ -225,6 +232,8 @@ func (h *Host) Place(id GroupID, nodes []string) {
 	g.memberKeeper.meetPeers()
 	g.verifier.nextPoll = 0
 	g.wake()
+	g.stir()
+	g.prover.noteReadiness()
 	h.reviewReadiness()
 }
 
@@ -255,13 +264,25 @@ type ReplicaReport struct {
 
 // Replicas describes this node's replicas, in order of ID.
 func (h *Host) Replicas() []ReplicaReport {
-	reports := make([]ReplicaReport, 0, len(h.sorted))
+	reports, now := make([]ReplicaReport, 0, len(h.sorted)), h.m.Now()
 	for _, g := range h.sorted {
 		if !g.eraser.erasing {
-			reports = append(reports, g.describe())
+			reports = append(reports, g.lastDescription(now))
 		}
 	}
 	return reports
+}
+
+// lastDescription describes a resting replica only once between its turns.
+func (g *Group) lastDescription(now machine.Instant) ReplicaReport {
+	if !g.seat.Resting() || !g.Current(now) {
+		g.described = nil
+		return g.describe()
+	}
+	if g.described == nil {
+		g.described = new(g.describe())
+	}
+	return *g.described
 }
 
 // Replica describes one of them.
@@ -285,10 +306,14 @@ func (g *Group) describe() ReplicaReport {
 
 func (g *Group) hasUnfiled() bool { return len(g.host.unfiled[g.id]) > 0 || g.verifier.holdsOut }
 
+func (g *Group) rescues() bool {
+	return len(keptFor(g.log.head.Kept, needRescue...)) > 0 || g.hasUnfiled() || g.eraser.mayOwe(nil) && !g.eraser.setAside
+}
+
 // Rescuing returns the groups whose replicas here may have writes that they have yet to hand to the leader (rescue.go).
 func (h *Host) Rescuing() (ids []GroupID) {
-	for _, g := range h.sorted {
-		if len(keptFor(g.log.head.Kept, needRescue...)) > 0 || g.hasUnfiled() || g.eraser.mayOwe(nil) && !g.eraser.setAside {
+	for _, g := range h.rota.Stirred() {
+		if g.rescues() {
 			ids = append(ids, g.id)
 		}
 	}
@@ -325,19 +350,20 @@ func (h *Host) tick() {
 	h.now++
 	h.m.After(tick, h.tick)
 
-	h.watchHealth()
+	groups := h.groupsForTick()
+	h.watchHealth(groups)
 	h.watchWorkers()
 	h.watchScans()
 	h.newlyUnfiled.run()
 	h.saveLargest()
 	h.tendDiskID()
 	h.armWatermark()
-	for _, g := range h.sorted {
+	for _, g := range groups {
 		g.repairer.tendRepair()
 		g.logMender.tendKept()
 		g.checker.tendChecks()
 	}
-	h.tendHeldLog()
+	h.tendHeldLog(groups)
 	h.retireSegments()
 	if h.now%second == 0 {
 		h.probeDisk()
@@ -350,7 +376,7 @@ func (h *Host) tick() {
 			g.purger.tendPurge()
 		}
 	}
-	h.tendPeers()
+	h.tendPeers(groups)
 
 	awake := h.awake
 	h.awake = nil
@@ -364,15 +390,16 @@ func (h *Host) tick() {
 
 func (h *Host) add(g *Group) {
 	h.groups[g.id] = g
-	i, _ := slices.BinarySearchFunc(h.sorted, g.id, func(g *Group, id GroupID) int { return cmp.Compare(g.id, id) })
-	h.sorted = slices.Insert(slices.Clone(h.sorted), i, g)
+	g.seat = h.rota.Add(uint32(g.id), g)
+	h.sorted = h.rota.All()
 }
 
 func (h *Host) remove(g *Group) {
 	g.checker.endScan()
 	delete(h.groups, g.id)
 	h.leftAt[g.id] = h.logs.LastSegment()
-	h.sorted = slices.DeleteFunc(slices.Clone(h.sorted), func(other *Group) bool { return other == g })
+	h.rota.Remove(g.seat)
+	h.sorted = h.rota.All()
 }
 
 // offLoop runs work off the loop and then done on it. Once the host is closed, neither starts.

@@ -65,9 +65,10 @@ type follower struct {
 	wantsSnapshot bool
 	// sentWhole says that the last chunk of a snapshot has gone, and no word has come that it was installed.
 	sentWhole bool
-	// askedAt is when the latest roll call that it answered was made, and followedAt the latest that it answered as a
-	// follower.
-	askedAt, followedAt machine.Instant
+	// followed is the latest roll that it answered as a follower, or nil. askedAt is when the latest roll call was made
+	// that it answered otherwise.
+	followed *roll
+	askedAt  machine.Instant
 }
 
 // replicator looks after a leader's followers. What lasts for only one term is in leadership.

@@ -238,4 +238,5 @@ func (h *Host) receiveBatch(from machine.Sender, body []byte) {
 			g.receive(p, e)
 		}
 	}
+	h.lumps.cadence.noteRound(h.m.Now())
 }

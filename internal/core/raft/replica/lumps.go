@@ -6,12 +6,13 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"tidewell.dev/homeport/internal/core/raft/wal"
 	"tidewell.dev/homeport/internal/limits"
 	"tidewell.dev/homeport/internal/machine"
 )
 
 // No write waits for a follower to learn of its commit, or to apply it. Both cost least in bulk, when the code and the
-// tables that they need are in the processor's caches. So while its rounds are frequent, a leader tells of all its
+// tables that they need are in the processor's caches. So while it is busy, a leader tells of all its
 // groups' commits once a lumpTime (link.go), and a follower then applies all its groups' entries together. An idle
 // leader tells of each commit at once.
 //
@@ -29,13 +30,20 @@ const (
 	hurryEvery = hurryLasts * 3 / 4
 )
 
-// cadence is how often a leader's rounds come.
+// cadence is how often a leader has a round that several proposals share. A lone caller never makes one: it gains
+// more from the quicker of two followers than it would save them.
 type cadence struct {
-	last machine.Instant
-	gap  time.Duration // a moving average, which a pause resets
+	proposals int // since the last round
+	last      machine.Instant
+	gap       time.Duration // a moving average, which a pause resets
 }
 
 func (c *cadence) noteRound(now machine.Instant) {
+	shared := c.proposals > 1
+	c.proposals = 0
+	if !shared {
+		return
+	}
 	if gap := now.Sub(c.last); c.last == 0 || gap > 2*lumpTime {
 		c.gap = 2 * lumpTime
 	} else {
@@ -44,16 +52,21 @@ func (c *cadence) noteRound(now machine.Instant) {
 	c.last = now
 }
 
+func (h *Host) isBusy(c cadence, now machine.Instant) bool {
+	return c.last != 0 && c.gap < lumpTime/2 && now.Sub(c.last) <= 2*lumpTime || h.config.ActsLarge
+}
+
 // takesLumps reports whether a lump would save the peer some packets, and it has not been found to need them sooner.
 func (p *peer) takesLumps(now machine.Instant) bool {
-	c := p.host.cadence
-	return c.last != 0 && c.gap < lumpTime/2 && now >= p.promptUntil
+	return p.host.isBusy(p.host.cadence, now) && now >= p.promptUntil
 }
 
 // lumps is what a follower has put off applying.
 type lumps struct {
 	host    *Host
 	waiting []*Group
+	// cadence is that of the batches which its leaders send.
+	cadence cadence
 	// due says that they are applied in this turn, and by is the latest that they will be.
 	due          bool
 	by           machine.Instant
@@ -65,7 +78,7 @@ type lumps struct {
 func (ap *applier) applyInTime() {
 	l := &ap.host.lumps
 	switch {
-	case ap.leader == nil || !ap.status.Ready || ap.id == DirectoryGroup || ap.lacksRoomForLump():
+	case ap.leader == nil || !ap.status.Ready || ap.id == DirectoryGroup || ap.log.backlogOver(ap.applied.Index, mostLumpBytes):
 		ap.applySoon()
 	case !ap.inLump:
 		ap.inLump = true
@@ -76,12 +89,10 @@ func (ap *applier) applyInTime() {
 	}
 }
 
-// lacksRoomForLump reports whether the group has enough to apply already, or checkpoints are falling behind. Memory is
-// checked only between jobs, so those must then be small.
-func (ap *applier) lacksRoomForLump() bool {
-	h := ap.host
-	return ap.log.backlogOver(ap.applied.Index, mostLumpBytes) ||
-		h.store.Unsaved() > mostUnsavedShares/2*unsavedShare(h.config.MemoryBytes)
+// lacksRoomForLumps reports whether memory or the disk is short. Both are judged by what has been applied, and only
+// between jobs, so those must then be prompt and small.
+func (h *Host) lacksRoomForLumps() bool {
+	return h.store.Unsaved() > mostUnsavedShares/2*unsavedShare(h.config.MemoryBytes) || h.shortOfRoom()
 }
 
 // notice ends the lump on any message from a leader but an append of new entries, which is all that it sends meanwhile.
@@ -90,6 +101,12 @@ func (l *lumps) notice(e envelope) {
 	tellsOfCommit := m.GetType() == raftpb.MsgHeartbeat ||
 		m.GetType() == raftpb.MsgApp && (len(m.Entries) == 0 || m.GetCommit() > m.GetIndex())
 	l.due = l.due || tellsOfCommit && e.group != DirectoryGroup
+	for _, entry := range m.Entries {
+		wal.YieldProposals(entry, func([]byte) bool {
+			l.cadence.proposals++
+			return l.cadence.proposals < 2
+		})
+	}
 }
 
 // releaseIfDue runs in each turn, before jobs are started.
@@ -100,7 +117,7 @@ func (l *lumps) releaseIfDue() {
 		return
 	}
 	now := h.m.Now()
-	if due || now >= l.by || now < l.hurriedUntil {
+	if due || now >= l.by || !h.isBusy(l.cadence, now) || now < l.hurriedUntil || h.lacksRoomForLumps() {
 		for _, g := range l.waiting {
 			g.applier.inLump = false
 			g.applier.applySoon()

@@ -25,6 +25,7 @@ type peer struct {
 	// metMajorityAt is when it says that it met most of the directory, or zero. See uptime_mark.go.
 	metMajorityAt machine.Instant
 
+	roll *roll // its latest answer to a roll call, or nil
 	path health.Path
 	// transferFailed says that it has left a snapshot unanswered or refused it, since it last took a chunk.
 	transferFailed bool
@@ -90,10 +91,11 @@ func (mk *memberKeeper) meetPeers() {
 	}
 }
 
-func (h *Host) tendPeers() {
+func (h *Host) tendPeers(groups []*Group) {
 	if h.now%peers.HeartbeatEvery == 0 {
-		h.reviewFitness()
-		h.reviewCurrency()
+		h.reviewFitness(groups)
+		h.reviewCurrency(groups)
+		h.reviewRest(groups)
 	}
 	h.peerSet.Tick()
 }
@@ -107,7 +109,7 @@ func (p *peer) Describe(heartbeat *replicapb.NodeHeartbeat) {
 	h.tellRoom(heartbeat)
 	h.tellMajorityMet(heartbeat)
 	if heartbeat.Hears != 0 {
-		heartbeat.Echo, heartbeat.Standings = int64(p.standings.clock), h.standingsFor(p)
+		p.tellStandings(heartbeat)
 	}
 }
 
@@ -121,6 +123,7 @@ func (p *peer) Hear(heartbeat *replicapb.NodeHeartbeat) {
 }
 
 func (p *peer) Changed() {
+	p.host.rota.StirAll()
 	for _, g := range p.host.sorted {
 		switch {
 		case g.eraser.erasing:
@@ -140,6 +143,7 @@ func (p *peer) Ending() { p.host.turn() }
 
 func (p *peer) Replaced() {
 	p.link = link{standby: standby{lateAt: p.host.m.Now()}}
+	p.voidStandings()
 	p.path = health.Path{}
 	p.metMajorityAt = 0
 	for _, g := range p.host.sorted {
@@ -152,6 +156,7 @@ func (p *peer) Replaced() {
 
 func (p *peer) Forgotten() {
 	h := p.host
+	p.voidStandings()
 	delete(h.peers, p.id)
 	h.peerList = slices.DeleteFunc(h.peerList, func(other *peer) bool { return other == p })
 }

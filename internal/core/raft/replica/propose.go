@@ -88,6 +88,7 @@ func (g *Group) gather(need Need, parts ...[]byte) error {
 	l.need = l.need.plus(need)
 	g.expectMade(need.Made)
 	g.wake()
+	g.host.cadence.proposals++
 	g.host.proposedBytes.Add(int64(size))
 	return nil
 }

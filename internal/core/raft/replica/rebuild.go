@@ -117,9 +117,9 @@ func (rr *repairer) proposals() iter.Seq[[]byte] {
 }
 
 // tendHeldLog runs once a tick.
-func (h *Host) tendHeldLog() {
+func (h *Host) tendHeldLog(groups []*Group) {
 	was := h.logs.Held
-	h.logs.Held = h.holdsLog()
+	h.logs.Held = h.holdsLog(groups)
 	if was && !h.logs.Held && h.logs.RetiredCount() > 0 {
 		h.syncer.request() // which frees them, though the node is idle
 		h.turnSoon()
@@ -132,11 +132,11 @@ func (h *Host) tendHeldLog() {
 // The files take only room on the disk, and clients' writes are refused for it first. They are let go only if the disk
 // goes on filling until half of what those must leave is gone, since a node whose disk fills up stops, and then repairs
 // nothing.
-func (h *Host) holdsLog() bool {
+func (h *Host) holdsLog(groups []*Group) bool {
 	if h.Room().Writes < -int64(leastFreeBytes(h.pressure.Load().DiskTotal)/2) {
 		return false
 	}
-	return slices.ContainsFunc(h.sorted, func(g *Group) bool { return g.repairer.mayNeedItsLog() })
+	return slices.ContainsFunc(groups, func(g *Group) bool { return g.repairer.mayNeedItsLog() })
 }
 
 // mayNeedItsLog reports whether the replica may have damage for which the logs have yet to be searched.

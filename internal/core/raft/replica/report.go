@@ -97,6 +97,7 @@ func (h *Host) reportNoReplica(to *peer, question envelope) {
 }
 
 func (vf *verifier) receiveReport(from *peer, r *replicapb.Report) {
+	vf.stir()
 	vf.historian.followRecoveryGeneration(r.RecoveryGeneration)
 	known := vf.reports[from.Name]
 	if r.Echo == vf.nonce || known.GetEcho() != vf.nonce || known.GetNonce() != r.Nonce {

@@ -56,24 +56,57 @@ func (h *Host) answerRoll(from machine.Sender, _ *replicapb.RollCall, answer fun
 	}
 	a := &replicapb.RollAnswer{}
 	for _, g := range h.sorted {
-		if g.leader != nil && g.leader.Name == from.Name && g.leader.BootID() == from.BootID {
+		if l := g.leader; l != nil && l.Name == from.Name && l.BootID() == from.BootID {
 			a.Groups, a.Terms = append(a.Groups, uint32(g.id)), append(a.Terms, g.term())
 		}
 	}
 	answer(a)
 }
 
-func (p *peer) answeredRoll(a *replicapb.RollAnswer, asked machine.Instant) {
-	for i := range min(len(a.Groups), len(a.Terms)) {
-		if g := p.host.groups[GroupID(a.Groups[i])]; g != nil && g.lead != nil && g.term() == a.Terms[i] {
-			f := g.replicator.follower(p.Name)
-			f.followedAt = max(f.followedAt, asked)
-		}
+// roll is a peer's answer to one or more roll calls.
+type roll struct {
+	*replicapb.RollAnswer
+	// asked is when the latest of them was made.
+	asked machine.Instant
+}
+
+// askedAt allows for nil.
+func (r *roll) askedAt() machine.Instant {
+	if r == nil {
+		return 0
 	}
-	for _, g := range p.host.sorted {
-		if g.lead != nil && slices.Contains(g.membership().GetVoters(), p.Name) {
+	return r.asked
+}
+
+// lists reports whether the peer followed this node in a group's present term.
+func (r *roll) lists(g *Group) bool {
+	i, found := slices.BinarySearch(r.Groups, uint32(g.id))
+	return found && i < len(r.Terms) && r.Terms[i] == g.term()
+}
+
+// answeredRoll need not visit the resting groups if the answer is the same as the last, since they point to that.
+func (p *peer) answeredRoll(a *replicapb.RollAnswer, asked machine.Instant) {
+	groups := p.host.rota.Due()
+	if p.roll == nil || !slices.Equal(a.Groups, p.roll.Groups) || !slices.Equal(a.Terms, p.roll.Terms) {
+		p.roll = &roll{RollAnswer: a}
+		groups = p.host.sorted
+	}
+	p.roll.asked = max(p.roll.asked, asked)
+	for _, g := range groups {
+		if g.lead == nil {
+			continue
+		}
+		if f := g.lead.followers[p.Name]; f != nil && f.followed == p.roll {
+			continue
+		}
+		if p.roll.lists(g) {
+			if f := g.replicator.follower(p.Name); f.followed.askedAt() <= asked {
+				f.followed = p.roll
+			}
+		} else if slices.Contains(g.membership().GetVoters(), p.Name) {
 			f := g.replicator.follower(p.Name)
 			f.askedAt = max(f.askedAt, asked)
+			g.stir()
 			if g.replicator.strays(f) {
 				g.wake()
 			}
@@ -84,7 +117,7 @@ func (p *peer) answeredRoll(a *replicapb.RollAnswer, asked machine.Instant) {
 // strays reports whether a voter has long answered roll calls without following this leader. One that is
 // being sent a snapshot is out of Raft until it has installed that, and must not cost its sender the lead.
 func (rep *replicator) strays(f *follower) bool {
-	return f.askedAt.Sub(max(f.followedAt, rep.lead.began)) > time.Duration(peers.CloggedAfter)*tick && f.outgoing == nil &&
+	return f.askedAt.Sub(max(f.followed.askedAt(), rep.lead.began)) > time.Duration(peers.CloggedAfter)*tick && f.outgoing == nil &&
 		!f.sentWhole
 }
 
@@ -110,7 +143,7 @@ func (g *Group) LedAt() machine.Instant {
 		if node == g.host.name {
 			instants = append(instants, g.host.m.Now())
 		} else {
-			instants = append(instants, g.replicator.follower(node).followedAt)
+			instants = append(instants, g.replicator.follower(node).followed.askedAt())
 		}
 	}
 	return reachedByMost(instants)

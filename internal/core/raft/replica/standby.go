@@ -12,7 +12,7 @@ import (
 	"tidewell.dev/homeport/internal/machine"
 )
 
-// A commit needs the leader and one follower. So while rounds are frequent the other follower, the standby, gets its
+// A commit needs the leader and one follower. So while the leader is busy the other follower, the standby, gets its
 // entries in lumps (lumps.go): one packet, one sync and one step of Raft for each group, in place of one a round.
 //
 // Raft knows nothing of this. To it the standby is a follower on a slow network, so no answer depends on this file.

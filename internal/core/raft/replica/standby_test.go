@@ -28,22 +28,24 @@ func newBusyCell(t *testing.T, groups int) *busyCell {
 	return cell
 }
 
-// writeFor makes one write after another, and returns how long each took.
+// writeFor makes one pair of writes after another, and returns how long each took.
 func (c *busyCell) writeFor(d time.Duration) (waits []time.Duration) {
 	for end := c.leader.m.Now().Add(d); c.leader.m.Now() < end; {
 		began := c.leader.m.Now()
-		c.writeOne()
+		c.writePair()
 		waits = append(waits, c.leader.m.Now().Sub(began))
 	}
 	return waits
 }
 
-func (c *busyCell) writeOne() GroupID {
+func (c *busyCell) writePair() GroupID {
 	c.t.Helper()
 	c.next = (c.next + 1) % len(c.placements)
-	id, want := GroupID(c.next), len(c.history[c.next])+1
-	if err := c.leader.lists[id].propose(); err != nil {
-		c.t.Fatal(err)
+	id, want := GroupID(c.next), len(c.history[c.next])+2
+	for range 2 {
+		if err := c.leader.lists[id].propose(); err != nil {
+			c.t.Fatal(err)
+		}
 	}
 	c.await("a write", time.Second, func() bool { return c.acknowledged[id] >= want })
 	return id
@@ -84,6 +86,20 @@ func TestABusyLeaderSendsMostRoundsToOneFollower(t *testing.T) {
 	c.settle()
 }
 
+func TestALoneCallerIsSentToBothFollowers(t *testing.T) {
+	c := newBusyCell(t, 1)
+	c.Run(time.Second)
+	for range 100 {
+		c.write(1)
+	}
+	c.Run(3 * commitNewsWait)
+	for _, n := range c.nodes {
+		if l := n.lists[0]; l.length != len(c.history[0]) {
+			t.Errorf("%s has applied %d values of %d", n.name, l.length, len(c.history[0]))
+		}
+	}
+}
+
 func TestAFollowerThatFailsDelaysOneRound(t *testing.T) {
 	for name, fail := range map[string]func(*busyCell, *node){
 		"slow":   func(_ *busyCell, n *node) { n.syncTime = 50 * time.Millisecond },
@@ -122,7 +138,7 @@ func TestAFollowerHurriesForAReader(t *testing.T) {
 	for _, follower := range c.nodes[1:] {
 		for range 20 {
 			c.writeFor(lumpTime / 3)
-			id := c.writeOne()
+			id := c.writePair()
 			l := follower.lists[id]
 			l.group.Hurry()
 			c.await("the follower to apply the write", lumpTime/4, func() bool { return l.length == len(c.history[id]) })
@@ -137,7 +153,7 @@ func TestABusyLeaderIsReplacedAsSoonWhicheverFollowerStandsBy(t *testing.T) {
 		c := newBusyCell(t, 1)
 		c.leader.host.peer(standby).lateAt = c.leader.m.Now()
 		for c.node(standby).lists[0].group.log.last().index+2 > c.leader.lists[0].group.log.last().index {
-			c.writeOne()
+			c.writePair()
 		}
 		c.kill(c.leader)
 		began := c.node("b").m.Now()
@@ -154,7 +170,7 @@ func TestSteadyWritesNeedNoHeartbeatsOfRaft(t *testing.T) {
 	c := newBusyCell(t, 8)
 	c.Run(time.Second)
 	before := c.messages[machine.TopicRaft]
-	c.writeOne()
+	c.writePair()
 	c.Run(time.Second)
 	// Each follower is sent the entry and the news of its commit, and answers both.
 	if sent := c.messages[machine.TopicRaft] - before; sent > 8 {

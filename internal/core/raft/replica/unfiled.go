@@ -305,6 +305,7 @@ func (h *Host) unfiledPath(id GroupID, number uint64) string {
 func (h *Host) noteUnfiled(id GroupID, file *fieldFile) {
 	if file.file != nil {
 		h.unfiled[id] = append(h.unfiled[id], file.path)
+		h.rota.StirAll()
 	}
 }
 

@@ -67,7 +67,8 @@ func (a *agent) tick() {
 		a.seek(now)
 		return
 	}
-	if a.takeStock() || now >= a.beating.next {
+	due := now >= a.beating.next
+	if (due || !a.host.AtRest()) && a.takeStock() || due {
 		a.report(nil)
 	}
 	if a.near.edition != 0 && findMember(a.near.clusterMap, a.name) == nil && a.reminding.due(now, time.Minute) {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"tidewell.dev/homeport/internal/core/region/lease/leasepb"
+	"tidewell.dev/homeport/internal/core/rota"
 	"tidewell.dev/homeport/internal/limits"
 	"tidewell.dev/homeport/internal/machine"
 )
@@ -58,6 +59,9 @@ type grantee struct {
 	claimant Claimant
 	grants   [limits.Shards]atomic.Pointer[Grant]
 	askDue   bool
+	// claimed lists the shards of the last ask, which was made at claimedAt.
+	claimed   []uint32
+	claimedAt machine.Instant
 	// reaskAt paces the asks that answers call for. Two directories may both answer each one.
 	reaskAt machine.Instant
 }
@@ -98,6 +102,19 @@ func (s *Service) AskForGrants() {
 	})
 }
 
+// renewOwnGrants follows every event at the directory's leader. If it has many shards, it asks for them only as often as
+// another node would, unless they may now do more.
+func (l *leadership) renewOwnGrants() {
+	s := l.s
+	if len(s.claimed) > rota.Few && s.m.Now().Sub(s.claimedAt) < s.config.Length.shareEvery(s.directory.Near()) {
+		had, has := s.lastGrant(s.claimed[0]).Allowance, l.grantor.allowance()
+		if had.GetTerm() == has.Term && had.GetEpochBumps() == has.EpochBumps && !s.lacksGrants() {
+			return
+		}
+	}
+	s.AskForGrants()
+}
+
 func (l *leadership) grantOwnShards() {
 	s, self := l.s, l.s.m.Self()
 	asked := s.m.Now()
@@ -110,6 +127,7 @@ func (s *Service) grantAsk() *leasepb.GrantAsk {
 		return nil
 	}
 	ask := s.claimant.Claims()
+	s.claimed, s.claimedAt = ask.GetShards(), s.m.Now()
 	for _, claim := range ask.GetClaims() {
 		seen := s.lastGrant(claim.GetShard())
 		claim.SeenPresent, claim.SeenDirectory = seen.history, seen.directory
@@ -120,7 +138,7 @@ func (s *Service) grantAsk() *leasepb.GrantAsk {
 // lacksGrants reports whether some shard has much less of the lease than the node has.
 func (s *Service) lacksGrants() bool {
 	enough := s.view.share.expires.Add(-s.config.Length.beat())
-	return slices.ContainsFunc(s.grantAsk().GetShards(), func(shard uint32) bool {
+	return slices.ContainsFunc(s.claimed, func(shard uint32) bool {
 		return !s.lastGrant(shard).Leased(enough)
 	})
 }
@@ -133,7 +151,8 @@ func (s *Service) acceptGrants(asked machine.Instant, a *leasepb.Grants, onOwnCl
 		}
 		return asked.Add(onOwnClock(min(time.Duration(left), Longest.lasts())))
 	}
-	s.view.share.learnDates(s.m.Now(), a)
+	now := s.m.Now()
+	s.view.share.learnDates(now, a)
 	for _, given := range a.GetShards() {
 		g := &Grant{
 			history: given.GetPresent(), directory: a.GetDirectory(), asked: asked,
@@ -141,7 +160,7 @@ func (s *Service) acceptGrants(asked machine.Instant, a *leasepb.Grants, onOwnCl
 			Allowance: a.GetAllowance(), VouchSpent: given.GetVouchSpent(),
 		}
 		if given.GetDisplaces() {
-			g.SucceededAt = s.m.Now()
+			g.SucceededAt = now
 		}
 		if !given.GetWithheld() {
 			g.until = end(a.GetRemaining())
@@ -153,7 +172,7 @@ func (s *Service) acceptGrants(asked machine.Instant, a *leasepb.Grants, onOwnCl
 			g.leasedAt = asked
 		}
 		if given.GetShard() < limits.Shards {
-			s.keepGrant(given.GetShard(), g)
+			s.keepGrant(now, given.GetShard(), g)
 		}
 	}
 	for _, claim := range a.GetEnded() {
@@ -161,8 +180,8 @@ func (s *Service) acceptGrants(asked machine.Instant, a *leasepb.Grants, onOwnCl
 	}
 }
 
-func (s *Service) keepGrant(shard uint32, g *Grant) {
-	was, now := s.lastGrant(shard), s.m.Now()
+func (s *Service) keepGrant(now machine.Instant, shard uint32, g *Grant) {
+	was := s.lastGrant(shard)
 	if g.asked < was.asked {
 		return
 	}

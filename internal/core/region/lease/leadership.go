@@ -186,7 +186,7 @@ func (l *leadership) advance() {
 		return
 	}
 	l.s.publish()
-	l.s.AskForGrants()
+	l.renewOwnGrants()
 	l.nudge()
 	if !l.swapping {
 		l.swap()

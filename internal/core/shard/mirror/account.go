@@ -6,7 +6,7 @@ import (
 	"tidewell.dev/homeport/internal/alarm"
 	"tidewell.dev/homeport/internal/core/raft/replica"
 	"tidewell.dev/homeport/internal/core/region/lease"
-	"tidewell.dev/homeport/internal/core/shard"
+	"tidewell.dev/homeport/internal/core/shard/apply"
 )
 
 // A node has one account of its room: replica.Space. It starts from the disk's measurement, and takes off what has been
@@ -35,38 +35,52 @@ type account struct {
 	held, unfiled int64
 	// reserved is the room that a rejoin would need.
 	reserved int64
+	// windowShare is zero until a tick needs it. See budget.go.
+	windowShare uint64
 
 	rejoinRoom
 	logShares
 }
 
-// keepAccount runs at every heartbeat.
-func (mr *Mirror) keepAccount(standing lease.Standing) {
-	a := &mr.account
-	a.held, a.unfiled, a.reserved = 0, 0, 0
-	strandable := func(k *lagProbes) bool {
-		return standing.Deposed != mr.region.Other() && !k.shard.ShardState().ForkOpen()
-	}
-	for _, k := range mr.replicas {
-		a.held += k.shard.BacklogBytes()
-		if strandable(k) {
-			size := k.shard.Unfiled()
-			a.unfiled += size.Held
-			a.reserved += max(size.Growth, 0)
+// roomCounts is one replica's part of the account, as of the last heartbeat that looked at it.
+type roomCounts struct {
+	held     int64
+	retained uint64 // for the replay window
+	// The rest is set only if a takeover could strand its backlog.
+	strandable bool
+	stored     int64
+	unfiled    apply.BacklogSize
+}
+
+// keepAccount runs at every heartbeat, and is given the replicas and streams that this one looks at.
+func (mr *Mirror) keepAccount(due []*lagProbes, streams []*stream, standing lease.Standing) {
+	for _, k := range due {
+		k.counts = roomCounts{held: k.shard.BacklogBytes(), retained: k.shard.RetainedBytes()}
+		if standing.Deposed != mr.region.Other() && !k.shard.ShardState().ForkOpen() {
+			k.counts.strandable = true
+			k.counts.stored, k.counts.unfiled = k.shard.StoredBytes(), k.shard.Unfiled()
 		}
 	}
+	a := &mr.account
+	a.held, a.unfiled, a.reserved = 0, 0, 0
+	a.windowShare = 0
+	for _, k := range mr.rota.All() {
+		a.held += k.counts.held
+		a.unfiled += k.counts.unfiled.Held
+		a.reserved += max(k.counts.unfiled.Growth, 0)
+	}
 	var most int64
-	for _, k := range mr.replicas {
-		if strandable(k) {
-			most = max(most, passingNeed(k.shard, a.unfiled))
+	for _, k := range mr.rota.All() {
+		if k.counts.strandable {
+			most = max(most, k.counts.passingNeed(a.unfiled))
 		}
 	}
 	a.reserved += most
 	lent := mr.lentToHeal(standing.LinkUp)
 	mr.Disk.ReserveRoom(a.reserved - lent)
-	mr.keepRoomForHeal(lent)
+	mr.keepRoomForHeal(streams, lent)
 	mr.shareLogBudget(standing)
-	mr.watchRejoinRoom()
+	mr.watchRejoinRoom(streams)
 }
 
 // lentToHeal returns the part of the reserve through which the other region's backlog may pass while both drain. A tick
@@ -79,18 +93,18 @@ func (mr *Mirror) lentToHeal(linkUp bool) int64 {
 }
 
 // passingNeed returns the room that a shard needs only while it rejoins.
-func passingNeed(sh *shard.Shard, mostRecords int64) int64 {
-	size := sh.Unfiled()
+func (c roomCounts) passingNeed(mostRecords int64) int64 {
+	size := c.unfiled
 	undone := max(-size.Growth, 0) // records that the backlog has added
-	snapshot := min(max(sh.StoredBytes()-undone, size.Held), size.Held+mostRecords)
+	snapshot := min(max(c.stored-undone, size.Held), size.Held+mostRecords)
 	// A snapshot also has what the survivor has written since, and its replay window.
 	return max(size.Held-undone, 0) + snapshot + snapshot/4
 }
 
-// space returns the room on the disks of the shards that the node leads. It is not known if there are none, or if the
+// spaceOf returns the least room on the disks of some streams' shards. It is not known if there are none, or if the
 // file system does not say.
-func (mr *Mirror) space() (space replica.Space, known bool) {
-	for _, s := range mr.streams {
+func spaceOf(streams []*stream) (space replica.Space, known bool) {
+	for _, s := range streams {
 		if its := s.shard.Space(); its.Kept > 0 && (!known || its.Room.Writes < space.Room.Writes) {
 			space, known = its, true
 		}
@@ -102,7 +116,7 @@ func (mr *Mirror) space() (space replica.Space, known bool) {
 // at a half, even if it wrote them all (shard/undelivered.go).
 func (mr *Mirror) backlogAlarms() []string {
 	a := &mr.account
-	space, known := mr.space()
+	space, known := spaceOf(mr.streams)
 	used, left := a.held+a.reserved, space.Measured.Writes-space.Kept
 	if !known || a.unfiled == 0 || 2*used < max(left, space.Kept/2) || !mr.backlogLasts() {
 		return nil

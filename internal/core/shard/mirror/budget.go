@@ -7,7 +7,6 @@ import (
 
 	"tidewell.dev/homeport/internal/alarm"
 	"tidewell.dev/homeport/internal/core/region/lease"
-	"tidewell.dev/homeport/internal/core/shard"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 	"tidewell.dev/homeport/internal/limits"
 	"tidewell.dev/homeport/internal/machine"
@@ -35,14 +34,18 @@ func shareOf(total uint64, othersNeed []uint64) uint64 {
 	return total / sharers
 }
 
-func (s *stream) shareOf(total uint64, need func(*shard.Shard) uint64) uint64 {
-	var others []uint64
-	for id, k := range s.mirror.replicas {
-		if id != s.shard.ID {
-			others = append(others, need(k.shard))
+// shareOfWindow returns how much of the node's replay window a shard may have. The largest shard's share does for all,
+// since any other is over its own share just if it is over that one. So the ticks of one heartbeat work it out once.
+func (mr *Mirror) shareOfWindow(total uint64) uint64 {
+	if mr.account.windowShare == 0 {
+		var needs []uint64
+		for _, k := range mr.rota.All() {
+			needs = append(needs, k.counts.retained)
 		}
+		slices.Sort(needs)
+		mr.account.windowShare = max(shareOf(total, needs[:len(needs)-1]), 1)
 	}
-	return shareOf(total, others)
+	return mr.account.windowShare
 }
 
 // logShares is how large a shard's backlog for a deposed region may be, as of the last heartbeat.
@@ -70,7 +73,7 @@ func (mr *Mirror) shareLogBudget(standing lease.Standing) {
 	slices.Sort(needs)
 	others := needs[:len(needs)-1]
 	shares.ifSilent = shareOf(mr.config.BudgetBytes, others)
-	if space, known := mr.space(); known {
+	if space, known := spaceOf(mr.streams); known {
 		room := shares.steadyRoom(mr.m.Now(), space.Room.Writes+mr.account.held) - space.Kept
 		part := uint64(max(room, space.Kept) / logsShare)
 		shares.ifSilent = min(shares.ifSilent, shareOf(part, others))

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"tidewell.dev/homeport/internal/core/raft/replica"
+	"tidewell.dev/homeport/internal/core/shard"
 	"tidewell.dev/homeport/internal/machine"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
@@ -47,9 +48,13 @@ func (k *lagProbes) draining(now machine.Instant) time.Duration {
 	return now.Sub(cmp.Or(k.drainBegan, now))
 }
 
-func (mr *Mirror) followCatchUp(now machine.Instant) {
+func (mr *Mirror) followCatchUp(due []*lagProbes, now machine.Instant) {
 	linked, remoteCurrent := mr.lease.Standing().LinkUp, mr.RemoteIsCurrent()
-	for _, k := range mr.replicas {
+	var missing uint64
+	for _, k := range due {
+		if k.stream != nil {
+			missing += k.stream.missing()
+		}
 		k.followReturn(now)
 		k.shard.SetReturning(k.returning && remoteCurrent)
 		if linked && k.lag(now) >= normalLag {
@@ -58,21 +63,26 @@ func (mr *Mirror) followCatchUp(now machine.Instant) {
 			k.drainBegan = 0
 		}
 	}
-	var missing uint64
-	for _, s := range mr.streams {
-		missing += s.missing()
-	}
 	mr.forecast.observe(now, missing)
 }
 
 // CatchingUp reports whether any replica that is placed on this node is.
 func (mr *Mirror) CatchingUp() bool {
-	for _, k := range mr.replicas {
+	for _, k := range mr.rota.Stirred() {
 		if k.catchingUp() && !k.shard.MovedAway() {
 			return true
 		}
 	}
 	return false
+}
+
+// Unsettled yields the replicas that may be anything but sound, confirmed and caught up.
+func (mr *Mirror) Unsettled(yield func(*shard.Shard) bool) {
+	for _, k := range mr.rota.Stirred() {
+		if !yield(k.shard) {
+			return
+		}
+	}
 }
 
 // RemoteIsCurrent reports whether the other region answers this node, and is not catching up itself.

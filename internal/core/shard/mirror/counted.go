@@ -134,11 +134,11 @@ func (c *counted) forget(now machine.Instant) {
 }
 
 // tellLag runs at every heartbeat.
-func (mr *Mirror) tellLag() {
+func (mr *Mirror) tellLag(streams []*stream) {
 	now := mr.m.Now()
 	mr.backlogs.review(now)
 	var lag admission.Lag
-	for _, s := range mr.streams {
+	for _, s := range streams {
 		if s.counted.writes.Len() > 0 {
 			lag.Oldest = max(lag.Oldest, now.Sub(s.counted.writes.Front().at))
 			lag.Silent = lag.Silent || !s.heardWithin(silentAfter)

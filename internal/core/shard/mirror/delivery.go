@@ -33,6 +33,7 @@ func (mr *Mirror) AwaitDelivery(
 		done(true)
 	} else {
 		s.waiters = append(s.waiters, w)
+		s.lagProbes.stir()
 	}
 }
 

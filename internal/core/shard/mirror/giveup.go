@@ -1,13 +1,11 @@
 package mirror
 
 import (
-	"maps"
 	"slices"
 
 	"tidewell.dev/homeport/internal/core/raft/replica"
 	"tidewell.dev/homeport/internal/core/shard/mirror/mirrorpb"
 	"tidewell.dev/homeport/internal/limits"
-	"tidewell.dev/homeport/internal/machine"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
@@ -23,7 +21,11 @@ func (mr *Mirror) VouchDamage(word *pb.VouchRequest) {
 
 // awaitingDisks lists the shards that are damaged on every replica, and whose peer shards are within reach but lack some of their writes, or are damaged too.
 func (mr *Mirror) awaitingDisks() []uint32 {
-	return slices.DeleteFunc(slices.Sorted(maps.Keys(mr.replicas)), func(id uint32) bool {
+	var ids []uint32
+	for _, k := range mr.rota.Stirred() {
+		ids = append(ids, k.shard.ID)
+	}
+	return slices.DeleteFunc(ids, func(id uint32) bool {
 		k := mr.replicas[id]
 		if !mr.hasSeeder(k) {
 			return !mr.bothStuck(k)
@@ -48,18 +50,11 @@ func (mr *Mirror) bothStuck(k *lagProbes) bool {
 }
 
 // tellStuck tells the replicas of each such shard's peer shard. To them it would otherwise look like a cut, which may end.
-func (mr *Mirror) tellStuck() {
-	var stuck []uint32
-	for id, k := range mr.replicas {
-		if k.shard.StuckWith() != nil {
-			stuck = append(stuck, id)
-		}
-	}
-	slices.Sort(stuck)
-	for _, id := range stuck {
-		remote := mr.geography.Remote()
-		for _, member := range replicasOf(remote, replica.GroupID(id)) {
-			mr.peer(remote.Members[member].Peer).send(machine.TopicMirrorBeat, &mirrorpb.Envelope{Stuck: []uint32{id}})
+func (mr *Mirror) tellStuck(replicas []*lagProbes) {
+	for _, k := range replicas {
+		if id := k.shard.ID; k.shard.StuckWith() != nil {
+			k.stir()
+			mr.tellPeerShard(replica.GroupID(id), &mirrorpb.Envelope{Stuck: []uint32{id}})
 		}
 	}
 }

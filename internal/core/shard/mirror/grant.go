@@ -1,9 +1,6 @@
 package mirror
 
 import (
-	"maps"
-	"slices"
-
 	"tidewell.dev/homeport/internal/alarm"
 	"tidewell.dev/homeport/internal/core/region/lease"
 	"tidewell.dev/homeport/internal/core/region/lease/leasepb"
@@ -52,13 +49,15 @@ func (mr *Mirror) followRestarts(k *lagProbes) {
 
 // Claims implements lease.Claimant, as do Granted and EndHistory.
 func (mr *Mirror) Claims() *leasepb.GrantAsk {
-	ask := &leasepb.GrantAsk{Shards: slices.Sorted(maps.Keys(mr.replicas))}
+	ask := &leasepb.GrantAsk{}
 	for _, s := range mr.streams {
 		ask.Claims = append(ask.Claims, s.claim())
 	}
-	for _, id := range ask.Shards {
-		if sh := mr.replicas[id].shard; !sh.Status().Ready || !mr.grant(sh).Admitted() {
-			ask.Forming = append(ask.Forming, id)
+	for _, k := range mr.rota.All() {
+		sh := k.shard
+		ask.Shards = append(ask.Shards, sh.ID)
+		if !sh.Status().Ready || !mr.grant(sh).Admitted() {
+			ask.Forming = append(ask.Forming, sh.ID)
 		}
 	}
 	return ask
@@ -84,6 +83,7 @@ func (s *stream) claim() *leasepb.Claim {
 func (mr *Mirror) Granted(id uint32, g *lease.Grant) {
 	if k := mr.replicas[id]; k != nil {
 		// A word, a takeover or an epoch bump counts for the replicas that were open by then, but not if another history could use it.
+		k.unsettle()
 		k.opened = max(k.opened, g.SucceededAt)
 	}
 	s := mr.stream(id)

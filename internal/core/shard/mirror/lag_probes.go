@@ -1,10 +1,9 @@
 package mirror
 
 import (
-	"maps"
-	"slices"
 	"time"
 
+	"tidewell.dev/homeport/internal/core/rota"
 	"tidewell.dev/homeport/internal/core/shard"
 	"tidewell.dev/homeport/internal/core/shard/mirror/mirrorpb"
 	"tidewell.dev/homeport/internal/core/shard/ownership"
@@ -26,6 +25,10 @@ type lagProbes struct {
 	words heardWords
 
 	shard *shard.Shard
+	// stream is nil unless the replica leads.
+	stream *stream
+	seat   *rota.Seat // see rest.go
+	counts roomCounts
 	// opened is when the replica was opened or, if later, when it saw its shard restart around it. incarnation is the last that it saw.
 	opened      machine.Instant
 	incarnation uint64
@@ -91,7 +94,7 @@ func (s *stream) probeOutbox() {
 // with a leader that is about to die.
 func (mr *Mirror) askLagProbes() {
 	asked, lacking := mr.m.Now(), false
-	for _, k := range mr.replicas {
+	for _, k := range mr.rota.Stirred() {
 		lacking = lacking || k.received.reached.at == 0
 	}
 	if !lacking && asked.Sub(mr.lagProbesAsked) < lagProbesPeriod {
@@ -108,10 +111,9 @@ func (mr *Mirror) askLagProbes() {
 
 func (mr *Mirror) showLagProbes(_ machine.Sender, _ *mirrorpb.LagProbesQuestion, answer func(*mirrorpb.LagProbesAnswer)) {
 	a := &mirrorpb.LagProbesAnswer{Clock: int64(mr.m.Now())}
-	for _, id := range slices.Sorted(maps.Keys(mr.replicas)) {
-		k := mr.replicas[id]
+	for _, k := range mr.rota.All() {
 		a.Shards = append(a.Shards, &mirrorpb.ShardLagProbes{
-			Shard: id, Received: k.received.reached.encode(), Delivered: k.delivered.reached.encode(), Outrun: k.outrun,
+			Shard: k.shard.ID, Received: k.received.reached.encode(), Delivered: k.delivered.reached.encode(), Outrun: k.outrun,
 		})
 	}
 	answer(a)

@@ -22,10 +22,12 @@ import (
 	"tidewell.dev/homeport/internal/core/raft/replica"
 	"tidewell.dev/homeport/internal/core/region/directory"
 	"tidewell.dev/homeport/internal/core/region/lease"
+	"tidewell.dev/homeport/internal/core/rota"
 	"tidewell.dev/homeport/internal/core/shard"
 	"tidewell.dev/homeport/internal/core/shard/mirror/mirrorpb"
 	"tidewell.dev/homeport/internal/limits"
 	"tidewell.dev/homeport/internal/machine"
+	"tidewell.dev/homeport/internal/release"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
@@ -55,6 +57,8 @@ type Config struct {
 	LongestTick time.Duration
 	// SnapshotPieceBytes is set by the simulator too, whose shards would fit in one piece of the usual size.
 	SnapshotPieceBytes int
+	// ActsLarge is the replicas' setting of that name.
+	ActsLarge bool
 }
 
 // Mirror is one node's end of the link. It runs on the loop.
@@ -77,6 +81,8 @@ type Mirror struct {
 	Rescuing func() []replica.GroupID
 	// Keeping returns those of which it has files that may have such writes, and that it cannot read.
 	Keeping func() []replica.GroupID
+	// Level returns the feature level that is in use.
+	Level func() release.Level
 	// Disk is told how much room a rejoin would need.
 	Disk Disk
 	// remoteKeeping has until when a node of the other region is taken to have such files, by shard.
@@ -85,8 +91,12 @@ type Mirror struct {
 	envelopeRoom [envelopeBytes / 2]byte // in which the usual envelope is encoded
 
 	lagProbesAsked machine.Instant
-	replicas       map[uint32]*lagProbes // of the shards on this node
-	streams        []*stream             // by shard number
+	replicas       map[uint32]*lagProbes  // of the shards on this node
+	rota           *rota.Rota[*lagProbes] // of the same
+	standing       lease.Standing         // at the last heartbeat
+	lastRest       uint64                 // the number that a beat was last given
+	heldBytes      int                    // of the batches that are accepted and not yet proposed, which no replica knows of
+	streams        []*stream              // by shard number
 	peers          []*peer
 	readers        readers
 	awaitingLarge  []*stream    // see largebatches.go
@@ -116,6 +126,7 @@ func New(m machine.Machine, geography directory.Geography, holder *lease.Service
 		replicas: map[uint32]*lagProbes{}, failedUntil: map[pairing]machine.Instant{}, readers: readers{m: m},
 		remoteKeeping: map[uint32]machine.Instant{},
 	}
+	mr.rota, mr.lastRest = rota.New[*lagProbes](restBeats, config.ActsLarge), m.Self().BootID
 	holder.SetClaimant(mr)
 	mr.near = call.NewLine(m, machine.TopicLagProbes, mr.showLagProbes)
 	mr.remote = call.NewLine(m, machine.TopicRemoteWrite, mr.receiveRemoteWrite)
@@ -141,22 +152,28 @@ func (mr *Mirror) find(id uint32) (int, bool) {
 
 // stream returns a shard's stream, or nil if this node does not lead it.
 func (mr *Mirror) stream(id uint32) *stream {
-	if i, ok := mr.find(id); ok {
-		return mr.streams[i]
+	if k := mr.replicas[id]; k != nil {
+		return k.stream
 	}
 	return nil
 }
 
 // Opened tells of a new replica of a shard on this node.
 func (mr *Mirror) Opened(sh *shard.Shard) {
-	mr.replicas[sh.ID] = &lagProbes{shard: sh, opened: mr.m.Now()}
+	k := &lagProbes{shard: sh, opened: mr.m.Now()}
+	k.seat = mr.rota.Add(sh.ID, k)
+	mr.replicas[sh.ID] = k
 	mr.lease.AskForGrants()
 }
 
 // Closed implements shard.Observer, as do Changed and Applied.
-func (mr *Mirror) Closed(sh *shard.Shard) { delete(mr.replicas, sh.ID) }
+func (mr *Mirror) Closed(sh *shard.Shard) {
+	mr.rota.Remove(mr.replicas[sh.ID].seat)
+	delete(mr.replicas, sh.ID)
+}
 
 func (mr *Mirror) Changed(sh *shard.Shard) {
+	mr.replicas[sh.ID].unsettle()
 	i, had := mr.find(sh.ID)
 	if had {
 		s := mr.streams[i]
@@ -177,30 +194,41 @@ func (mr *Mirror) Changed(sh *shard.Shard) {
 }
 
 func (mr *Mirror) Applied(sh *shard.Shard, appended [][]byte) {
-	if s := mr.stream(sh.ID); s != nil {
-		s.applied(appended)
+	k := mr.replicas[sh.ID]
+	k.stir()
+	if k.stream != nil {
+		k.stream.applied(appended)
 	}
 }
 
 func (mr *Mirror) heartbeat() {
 	standing := mr.lease.Standing()
-	for _, k := range mr.replicas {
+	due := mr.beginBeat(standing)
+	var streams []*stream
+	for _, k := range due {
 		k.noticeRestart(mr.m.Now())
 		k.watchSeedRoom()
 		mr.followRestarts(k)
 		mr.expireWords(k, standing)
+		if k.stream != nil {
+			streams = append(streams, k.stream)
+		}
 	}
-	for _, s := range slices.Clone(mr.streams) {
+	for _, s := range streams {
 		s.heartbeat(standing)
 	}
-	mr.tellStuck()
+	mr.tellStuck(due)
 	mr.tellRescuing()
 	mr.tellKeeping()
 	mr.grantLarge()
-	mr.keepAccount(standing)
-	mr.tellLag()
-	mr.followCatchUp(mr.m.Now())
-	mr.watchOutrun(mr.m.Now())
+	mr.keepAccount(due, streams, standing)
+	mr.tellLag(streams)
+	now := mr.m.Now()
+	mr.followCatchUp(due, now)
+	mr.watchOutrun(due, streams, now)
+	for _, k := range due {
+		k.reviewRest(mr, now)
+	}
 	mr.peers = slices.DeleteFunc(mr.peers, func(p *peer) bool { return !p.heartbeat() })
 }
 

@@ -48,15 +48,15 @@ func (k *lagProbes) latelyBehind(now machine.Instant) bool {
 }
 
 // watchOutrun runs at every heartbeat.
-func (mr *Mirror) watchOutrun(now machine.Instant) {
-	if mr.failsTrial(now) {
+func (mr *Mirror) watchOutrun(due []*lagProbes, streams []*stream, now machine.Instant) {
+	if mr.failsTrial(streams, now) {
 		for _, s := range mr.streams {
 			s.lagProbes.outrun = true
 		}
 	}
 	was, behind := mr.outrun, false
 	mr.outrun = false
-	for _, k := range mr.replicas {
+	for _, k := range due {
 		if k.farBehind(now) {
 			k.lastBehind = now
 		}
@@ -77,10 +77,10 @@ func (mr *Mirror) watchOutrun(now machine.Instant) {
 
 // failsTrial reports whether a trial has just ended in which the node was mostly idle, and either its backlog did not shrink or most
 // of its reads got no answer in time. Such reads take the link for nothing, and may leave the backlog just enough to creep.
-func (mr *Mirror) failsTrial(now machine.Instant) (failed bool) {
+func (mr *Mirror) failsTrial(streams []*stream, now machine.Instant) (failed bool) {
 	t := &mr.trial
 	next, missing, busy := drainTrial{began: now}, uint64(0), false
-	for _, s := range mr.streams {
+	for _, s := range streams {
 		if s.lagProbes.farBehind(now) && s.shard.ShardState().Readable() {
 			if slices.Contains(t.streams, s) {
 				missing += s.missing()

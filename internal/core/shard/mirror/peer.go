@@ -39,6 +39,7 @@ type peer struct {
 
 	data, greetings *machine.Throttle
 	sent, beaten    machine.Instant
+	toldResting     machine.Instant // when its resting streams were last listed
 	used            machine.Instant
 	// reachedAt is when the latest probe that it has answered was sent.
 	reachedAt machine.Instant
@@ -85,7 +86,7 @@ func (p *peer) sendData() {
 	envelope, size := &mirrorpb.Envelope{}, 0
 	var gap time.Duration
 	for _, s := range p.streams {
-		if !s.granted() {
+		if s.resting != 0 || !s.granted() {
 			continue
 		}
 		if !s.introduced {
@@ -123,17 +124,21 @@ func (p *peer) heartbeat() bool {
 	if len(p.streams) == 0 {
 		return p.attempts > 0 || now.Sub(p.used) < forgetAfter
 	}
+	envelope := &mirrorpb.Envelope{}
+	if now.Sub(p.toldResting) >= restingBeatsEvery-heartbeatPeriod/2 {
+		p.toldResting = now
+		p.tellResting(envelope, now)
+	}
 	if now.Sub(p.sent) >= heartbeatPeriod/2 || now.Sub(p.beaten) >= beatSlack {
-		envelope := &mirrorpb.Envelope{}
 		for _, s := range p.streams {
-			if s.heardWithin(limits.PeerShardLostAfter) && s.granted() {
+			if s.resting == 0 && s.heardWithin(limits.PeerShardLostAfter) && s.granted() {
 				envelope.Beats = append(envelope.Beats, s.beat())
 			}
 		}
 		p.beaten = now
-		if len(envelope.Beats) > 0 {
-			p.send(machine.TopicMirrorBeat, envelope)
-		}
+	}
+	if len(envelope.Beats)+len(envelope.Resting) > 0 {
+		p.send(machine.TopicMirrorBeat, envelope)
 	}
 	return true
 }
@@ -193,6 +198,7 @@ func (mr *Mirror) receive(from machine.Sender, body []byte) {
 			s.hearEcho(echo)
 		}
 	}
+	p.hearResting(&e, sent, echo)
 }
 
 func (p *peer) hearHellos(hellos []*mirrorpb.Hello, sent dating) {
@@ -203,6 +209,7 @@ func (p *peer) hearHellos(hellos []*mirrorpb.Hello, sent dating) {
 			continue
 		}
 		if k := mr.replicas[h.Shard]; k != nil {
+			k.unsettle()
 			if k.greeter = p.name; !h.CannotSeed {
 				k.seeder, k.seederHeard = h.ShardState, mr.m.Now()
 			}

@@ -87,7 +87,7 @@ func (s *stream) accept(b *mirrorpb.Beat, sent dating) {
 			return
 		}
 		size := batch.SizeVT()
-		fits := s.shard.Space().Room.Inbox >= int64(replica.DiskCopies*(s.mirror.heldBytes()+size))
+		fits := s.shard.Space().Room.Inbox >= int64(replica.DiskCopies*(s.mirror.heldBytes+size))
 		// More batches that only wait would leave the node's other streams no room to accept any.
 		s.lacksRoom = !fits || s.holding() && s.awaitsRoom()
 		if s.lacksRoom {
@@ -103,17 +103,10 @@ func (s *stream) accept(b *mirrorpb.Beat, sent dating) {
 		}
 		s.accepted = expected + uint64(len(batch.Entries)) - 1
 		s.heldSize, s.largeHeld = s.heldSize+size, s.largeHeld+ifLarge(size)
+		s.mirror.heldBytes += size
 		s.sentAt = append(s.sentAt, cmp.Or(sent.ours, s.m.Now()))
 		s.hold(batch)
 	}
-}
-
-// heldBytes returns the size of the batches that the node has accepted and not yet proposed. Its replicas do not know of them.
-func (mr *Mirror) heldBytes() (bytes int) {
-	for _, s := range mr.streams {
-		bytes += s.heldSize
-	}
-	return bytes
 }
 
 // feed sees that the first batch that is held gets a turn, in the live lane or else in the node's drain.
@@ -156,6 +149,7 @@ func (s *stream) backlogged() bool { return len(s.held) > 0 && !s.awaiting && !s
 func (s *stream) proposeHeld(turns *admission.TurnQueue) {
 	batch, size := s.held[0], s.held[0].SizeVT()
 	s.held[0], s.held, s.heldSize = nil, s.held[1:], s.heldSize-size
+	s.mirror.heldBytes -= size
 	batch.LateSeconds, s.sentAt = uint64(s.m.Now().Sub(s.sentAt[0])/time.Second), s.sentAt[1:]
 	cost := admission.CostOf(max(len(batch.Entries), size/recordBytes), size)
 	s.proposals++
@@ -176,6 +170,7 @@ func (s *stream) proposeHeld(turns *admission.TurnQueue) {
 }
 
 func (s *stream) dropHeld() {
+	s.mirror.heldBytes -= s.heldSize
 	s.held, s.unread, s.sentAt, s.heldSize, s.largeHeld = nil, nil, nil, 0, 0
 }
 

@@ -47,9 +47,9 @@ type rejoinRoom struct {
 }
 
 // watchRejoinRoom runs at every heartbeat.
-func (mr *Mirror) watchRejoinRoom() {
+func (mr *Mirror) watchRejoinRoom(streams []*stream) {
 	a := &mr.account
-	space, known := mr.space()
+	space, known := spaceOf(streams)
 	a.short = known && space.Short()
 	a.tight = known && space.Room.Writes < space.Kept+2*a.held
 	if !a.short {

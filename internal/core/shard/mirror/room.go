@@ -55,14 +55,14 @@ func (s *stream) yieldsTo(other *stream) bool {
 }
 
 // keepRoomForHeal has the tenants with a backlog leave room for the other region's.
-func (mr *Mirror) keepRoomForHeal(lent int64) {
+func (mr *Mirror) keepRoomForHeal(streams []*stream, lent int64) {
 	var growth int64
-	for _, s := range mr.streams {
+	for _, s := range streams {
 		if !s.shard.ShardState().ForkOpen() { // A deposed region's backlog adds no records.
 			growth += s.shard.UndeliveredGrowth()
 		}
 	}
-	for _, s := range mr.streams {
+	for _, s := range streams {
 		s.shard.KeepRoom(growth+lent, s.mayAbandonLog())
 	}
 }
@@ -87,14 +87,23 @@ func (s *stream) retention() time.Duration {
 func (s *stream) reportLogReach(report *pb.ShardStatus) {
 	if s.shard.Level() >= release.Rolling {
 		reach, trimmed := s.shard.LogReach()
-		reach += min(s.m.Now().Sub(s.ticked), tickPeriod)
+		reach += min(s.m.Now().Sub(s.ticked), s.tickPeriod())
 		report.LogReachSeconds, report.LogsTrimmed = reach.Seconds(), trimmed
 	}
 }
 
+// tickPeriod differs by shard on a node with many, whose ticks would otherwise all come at once.
+func (s *stream) tickPeriod() time.Duration {
+	if !s.mirror.rota.Rests() {
+		return tickPeriod
+	}
+	const steps = 64
+	return tickPeriod + (longestTick-tickPeriod-2*limits.Rest)*time.Duration(s.shard.ID%steps)/steps
+}
+
 func (s *stream) tickDue() bool {
 	since := s.m.Now().Sub(s.ticked)
-	if since >= min(tickPeriod, s.mirror.config.Retention/2) {
+	if since >= min(s.tickPeriod(), s.mirror.config.Retention/2) {
 		return true
 	}
 	mr := s.mirror

@@ -139,6 +139,9 @@ func (mr *Mirror) Alarms() (alarms []string) {
 	alarms = slices.Concat(mr.seedRoomAlarms(), mr.backlogAlarms(), mr.rejoinAlarms())
 	stalled := map[string][]uint32{}
 	for _, s := range mr.streams {
+		if s.resting != 0 {
+			continue
+		}
 		alarms = append(alarms, s.standInAlarms()...)
 		alarms = append(alarms, s.grantAlarms()...)
 		alarms = append(alarms, s.emptyAlarms()...)

@@ -57,6 +57,7 @@ type stream struct {
 	meeting
 	stall
 	parcels
+	rest
 }
 
 // posture is the part of a shard state whose change starts everything afresh.
@@ -78,12 +79,14 @@ func newStream(mr *Mirror, sh *shard.Shard) *stream {
 	}
 	s.ticked, s.grantedAt = now, now
 	s.stall = stall{movedAt: now, fedAt: now}
+	s.lagProbes.stream = s
 	s.resetSender()
 	return s
 }
 
 func (s *stream) end() {
 	s.ended = true
+	s.lagProbes.stream = nil
 	s.attach(nil)
 	s.drop()
 }
@@ -102,6 +105,7 @@ func (s *stream) attach(p *peer) {
 		s.peer.streams = slices.DeleteFunc(s.peer.streams, func(other *stream) bool { return other == s })
 	}
 	s.peer, s.introduced = p, false
+	s.peerRestingBeat = nil
 	if p != nil {
 		p.streams = append(p.streams, s)
 	}
@@ -195,6 +199,7 @@ func (s *stream) beat() *mirrorpb.Beat {
 }
 
 func (s *stream) hearBeat(b *mirrorpb.Beat, sent dating) {
+	s.noteBeat(b)
 	s.heard, s.peerStarved, s.peerQueued = s.m.Now(), b.Starved, b.Queued
 	s.hearInboxKey(b.InboxKey)
 	s.hearAppetite(b)

@@ -324,7 +324,7 @@ func (s *stream) tick() {
 	s.ticked = now
 	s.countOwed(tick)
 	if s.shard.Retains() {
-		tick.WindowBytes = max(s.shareOf(s.shard.ReplayWindowBytes(), (*shard.Shard).RetainedBytes), 1)
+		tick.WindowBytes = s.mirror.shareOfWindow(s.shard.ReplayWindowBytes())
 		s.propose(s.shard.Tick(tick))
 	}
 }

@@ -19,7 +19,9 @@ func (mr *Mirror) Waits() (waits []*pb.Wait) {
 		waits = append(waits, mr.wait(id, pb.WaitDamaged, fmt.Sprintf(detail, id, trouble)))
 	}
 	for _, s := range mr.streams {
-		waits = append(waits, s.waits()...)
+		if s.resting == 0 {
+			waits = append(waits, s.waits()...)
+		}
 	}
 	return waits
 }

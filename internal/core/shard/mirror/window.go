@@ -51,5 +51,5 @@ func (s *stream) window() int {
 
 // holdsTooMuch reports whether more batches wait here than a sender that keeps to its windows could have sent.
 func (s *stream) holdsTooMuch() bool {
-	return s.heldSize > 2*leastWindowBytes && s.mirror.heldBytes() > s.mirror.config.WindowBytes+2*leastWindowBytes*len(s.mirror.streams)
+	return s.heldSize > 2*leastWindowBytes && s.mirror.heldBytes > s.mirror.config.WindowBytes+2*leastWindowBytes*len(s.mirror.streams)
 }

@@ -66,6 +66,7 @@ func (mr *Mirror) hearFor(k *lagProbes, request *pb.VouchRequest) {
 	standing := mr.lease.Standing()
 	word := heardWord{history: k.shard.History(), term: standing.Term, unixMs: request.UnixMs, at: mr.m.Now()}
 	k.words.last = word
+	k.unsettle()
 	if request.For == "disks" && k.awaitsDeposedPeer(standing) {
 		k.words.peerGivenUp = word
 	}

@@ -1117,6 +1117,10 @@ type NodeHeartbeat struct {
 	Echo  int64 `protobuf:"varint,21,opt,name=echo,proto3" json:"echo,omitempty"`
 	// Of the groups that it shares with the receiver, those in which it has compared logs.
 	Standings []*Standing `protobuf:"bytes,22,rep,name=standings,proto3" json:"standings,omitempty"`
+	// The groups that rest are left out, and their last standings still hold, unless they are listed as withdrawn.
+	// From feature level 4.
+	LeavesOutResting bool     `protobuf:"varint,23,opt,name=leaves_out_resting,json=leavesOutResting,proto3" json:"leaves_out_resting,omitempty"`
+	Withdrawn        []uint32 `protobuf:"varint,24,rep,packed,name=withdrawn,proto3" json:"withdrawn,omitempty"`
 	// The sender's own disk, and the latest that it knows of each of its peers. See disk_id.go.
 	Disk      *Disk   `protobuf:"bytes,30,opt,name=disk,proto3" json:"disk,omitempty"`
 	PeerDisks []*Disk `protobuf:"bytes,31,rep,name=peer_disks,json=peerDisks,proto3" json:"peer_disks,omitempty"`
@@ -1232,6 +1236,20 @@ func (x *NodeHeartbeat) GetEcho() int64 {
 func (x *NodeHeartbeat) GetStandings() []*Standing {
 	if x != nil {
 		return x.Standings
+	}
+	return nil
+}
+
+func (x *NodeHeartbeat) GetLeavesOutResting() bool {
+	if x != nil {
+		return x.LeavesOutResting
+	}
+	return false
+}
+
+func (x *NodeHeartbeat) GetWithdrawn() []uint32 {
+	if x != nil {
+		return x.Withdrawn
 	}
 	return nil
 }
@@ -3360,7 +3378,7 @@ const file_internal_core_raft_replica_replicapb_replica_proto_rawDesc = "" +
 	"\x14membership_announced\x18\x11 \x01(\bR\x13membershipAnnounced\x12\x14\n" +
 	"\x05stuck\x18\x12 \x01(\bR\x05stuck\x12)\n" +
 	"\x10voter_uninformed\x18\x13 \x01(\bR\x0fvoterUninformedB\x0f\n" +
-	"\r_forked_sinceJ\x06\b\xad\x01\x10\xae\x01J\x06\b\xae\x01\x10\xaf\x01J\x04\b)\x10*\"\x90\x05\n" +
+	"\r_forked_sinceJ\x06\b\xad\x01\x10\xae\x01J\x06\b\xae\x01\x10\xaf\x01J\x04\b)\x10*\"\xdc\x05\n" +
 	"\rNodeHeartbeat\x12\x14\n" +
 	"\x05hears\x18\x01 \x01(\x06R\x05hears\x12\x16\n" +
 	"\x06wanted\x18\x02 \x01(\bR\x06wanted\x12\x18\n" +
@@ -3371,7 +3389,9 @@ const file_internal_core_raft_replica_replicapb_replica_proto_rawDesc = "" +
 	"\x11majority_heard_ns\x18\a \x01(\x03R\x0fmajorityHeardNs\x12\x14\n" +
 	"\x05clock\x18\x14 \x01(\x03R\x05clock\x12\x12\n" +
 	"\x04echo\x18\x15 \x01(\x03R\x04echo\x128\n" +
-	"\tstandings\x18\x16 \x03(\v2\x1a.homeport.replica.StandingR\tstandings\x12*\n" +
+	"\tstandings\x18\x16 \x03(\v2\x1a.homeport.replica.StandingR\tstandings\x12,\n" +
+	"\x12leaves_out_resting\x18\x17 \x01(\bR\x10leavesOutResting\x12\x1c\n" +
+	"\twithdrawn\x18\x18 \x03(\rR\twithdrawn\x12*\n" +
 	"\x04disk\x18\x1e \x01(\v2\x16.homeport.replica.DiskR\x04disk\x125\n" +
 	"\n" +
 	"peer_disks\x18\x1f \x03(\v2\x16.homeport.replica.DiskR\tpeerDisks\x12\x18\n" +

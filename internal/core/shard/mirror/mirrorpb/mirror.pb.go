@@ -51,8 +51,12 @@ type Envelope struct {
 	// Shards of which the sender has kept files that may have writes which the ledger lacks.
 	Keeping        []uint32        `protobuf:"varint,714,rep,packed,name=keeping,proto3" json:"keeping,omitempty"`
 	ShortHistories *ShortHistories `protobuf:"bytes,744,opt,name=short_histories,json=shortHistories,proto3" json:"short_histories,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Beats that are sent again, each as its shard times 2^48 plus its rest, and the led_at that all of them now have.
+	// From feature level 4.
+	Resting       []uint64 `protobuf:"fixed64,11,rep,packed,name=resting,proto3" json:"resting,omitempty"`
+	RestingLedAt  int64    `protobuf:"varint,12,opt,name=resting_led_at,json=restingLedAt,proto3" json:"resting_led_at,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Envelope) Reset() {
@@ -188,6 +192,20 @@ func (x *Envelope) GetShortHistories() *ShortHistories {
 		return x.ShortHistories
 	}
 	return nil
+}
+
+func (x *Envelope) GetResting() []uint64 {
+	if x != nil {
+		return x.Resting
+	}
+	return nil
+}
+
+func (x *Envelope) GetRestingLedAt() int64 {
+	if x != nil {
+		return x.RestingLedAt
+	}
+	return 0
 }
 
 // ShortHistories asks a peer shard for old epochs, and comes back with them. See short_histories.go.
@@ -618,7 +636,9 @@ type Beat struct {
 	// What the receiver's batches must carry.
 	InboxKey uint64 `protobuf:"fixed64,120,opt,name=inbox_key,json=inboxKey,proto3" json:"inbox_key,omitempty"`
 	// The sender's next batch is large, and waits its turn among those of its node.
-	Queued        bool `protobuf:"varint,140,opt,name=queued,proto3" json:"queued,omitempty"`
+	Queued bool `protobuf:"varint,140,opt,name=queued,proto3" json:"queued,omitempty"`
+	// Unless zero, the number by which this beat will be sent again for as long as nothing changes. See rest.go.
+	Rest          uint64 `protobuf:"varint,13,opt,name=rest,proto3" json:"rest,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -756,6 +776,13 @@ func (x *Beat) GetQueued() bool {
 		return x.Queued
 	}
 	return false
+}
+
+func (x *Beat) GetRest() uint64 {
+	if x != nil {
+		return x.Rest
+	}
+	return 0
 }
 
 // LagProbe says that a log had got no further than an entry at a reading of the sender's clock.
@@ -1423,7 +1450,7 @@ var File_internal_core_shard_mirror_mirrorpb_mirror_proto protoreflect.FileDescr
 
 const file_internal_core_shard_mirror_mirrorpb_mirror_proto_rawDesc = "" +
 	"\n" +
-	"0internal/core/shard/mirror/mirrorpb/mirror.proto\x12\x0fhomeport.mirror\x1a-internal/core/shard/ownership/ownership.proto\x1a'internal/core/shard/shardpb/shard.proto\x1a\x19homeportv1/homeport.proto\"\x91\x04\n" +
+	"0internal/core/shard/mirror/mirrorpb/mirror.proto\x12\x0fhomeport.mirror\x1a-internal/core/shard/ownership/ownership.proto\x1a'internal/core/shard/shardpb/shard.proto\x1a\x19homeportv1/homeport.proto\"\xd1\x04\n" +
 	"\bEnvelope\x12\x14\n" +
 	"\x05clock\x18\x01 \x01(\x03R\x05clock\x12\x1d\n" +
 	"\n" +
@@ -1443,7 +1470,9 @@ const file_internal_core_shard_mirror_mirrorpb_mirror_proto_rawDesc = "" +
 	"\x05stuck\x18\xcc\x03 \x03(\rR\x05stuck\x12\x1b\n" +
 	"\brescuing\x18\xcd\x03 \x03(\rR\brescuing\x12\x19\n" +
 	"\akeeping\x18\xca\x05 \x03(\rR\akeeping\x12I\n" +
-	"\x0fshort_histories\x18\xe8\x05 \x01(\v2\x1f.homeport.mirror.ShortHistoriesR\x0eshortHistories\"\xb4\x01\n" +
+	"\x0fshort_histories\x18\xe8\x05 \x01(\v2\x1f.homeport.mirror.ShortHistoriesR\x0eshortHistories\x12\x18\n" +
+	"\aresting\x18\v \x03(\x06R\aresting\x12$\n" +
+	"\x0eresting_led_at\x18\f \x01(\x03R\frestingLedAt\"\xb4\x01\n" +
 	"\x0eShortHistories\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\fR\x04from\x12\x12\n" +
@@ -1480,7 +1509,7 @@ const file_internal_core_shard_mirror_mirrorpb_mirror_proto_rawDesc = "" +
 	"\tinbox_end\x18\x06 \x01(\x04R\binboxEnd\x12+\n" +
 	"\x11inbox_incarnation\x18\a \x01(\x06R\x10inboxIncarnation\x12\x1b\n" +
 	"\tinbox_key\x18\b \x01(\x06R\binboxKey\x12\"\n" +
-	"\rinbox_key_for\x18\t \x01(\x06R\vinboxKeyForJ\x04\b\x01\x10\x02\"\xd0\x03\n" +
+	"\rinbox_key_for\x18\t \x01(\x06R\vinboxKeyForJ\x04\b\x01\x10\x02\"\xe4\x03\n" +
 	"\x04Beat\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x12\n" +
@@ -1498,7 +1527,8 @@ const file_internal_core_shard_mirror_mirrorpb_mirror_proto_rawDesc = "" +
 	"\x06led_at\x18\f \x01(\x03R\x05ledAt\x12\x18\n" +
 	"\astarved\x18\x0f \x01(\bR\astarved\x12\x1b\n" +
 	"\tinbox_key\x18x \x01(\x06R\binboxKey\x12\x17\n" +
-	"\x06queued\x18\x8c\x01 \x01(\bR\x06queued\"N\n" +
+	"\x06queued\x18\x8c\x01 \x01(\bR\x06queued\x12\x12\n" +
+	"\x04rest\x18\r \x01(\x04R\x04rest\"N\n" +
 	"\bLagProbe\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\x04R\x03end\x12\x0e\n" +

@@ -38,6 +38,7 @@ func (m *Envelope) CloneVT() *Envelope {
 	r.CatchingUp = m.CatchingUp
 	r.Stopping = m.Stopping
 	r.ShortHistories = m.ShortHistories.CloneVT()
+	r.RestingLedAt = m.RestingLedAt
 	if rhs := m.Hellos; rhs != nil {
 		tmpContainer := make([]*Hello, len(rhs))
 		for k, v := range rhs {
@@ -73,6 +74,11 @@ func (m *Envelope) CloneVT() *Envelope {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
 		r.Keeping = tmpContainer
+	}
+	if rhs := m.Resting; rhs != nil {
+		tmpContainer := make([]uint64, len(rhs))
+		copy(tmpContainer, rhs)
+		r.Resting = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -250,6 +256,7 @@ func (m *Beat) CloneVT() *Beat {
 	r.Starved = m.Starved
 	r.InboxKey = m.InboxKey
 	r.Queued = m.Queued
+	r.Rest = m.Rest
 	if rhs := m.Batches; rhs != nil {
 		tmpContainer := make([]*shardpb.Batch, len(rhs))
 		for k, v := range rhs {
@@ -641,6 +648,20 @@ func (m *Envelope) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xa0
+	}
+	if m.RestingLedAt != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RestingLedAt))
+		i--
+		dAtA[i] = 0x60
+	}
+	if len(m.Resting) > 0 {
+		for iNdEx := len(m.Resting) - 1; iNdEx >= 0; iNdEx-- {
+			i -= 8
+			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Resting[iNdEx]))
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Resting)*8))
+		i--
+		dAtA[i] = 0x5a
 	}
 	if len(m.Referrals) > 0 {
 		for iNdEx := len(m.Referrals) - 1; iNdEx >= 0; iNdEx-- {
@@ -1228,6 +1249,11 @@ func (m *Beat) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i--
 		dAtA[i] = 0x78
+	}
+	if m.Rest != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Rest))
+		i--
+		dAtA[i] = 0x68
 	}
 	if m.LedAt != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LedAt))
@@ -2019,6 +2045,12 @@ func (m *Envelope) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if len(m.Resting) > 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.Resting)*8)) + len(m.Resting)*8
+	}
+	if m.RestingLedAt != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RestingLedAt))
+	}
 	if m.Echo != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Echo))
 	}
@@ -2285,6 +2317,9 @@ func (m *Beat) SizeVT() (n int) {
 	}
 	if m.LedAt != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.LedAt))
+	}
+	if m.Rest != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Rest))
 	}
 	if m.Starved {
 		n += 2
@@ -2782,6 +2817,77 @@ func (m *Envelope) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 11:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.Resting = append(m.Resting, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.Resting) == 0 {
+					m.Resting = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.Resting = append(m.Resting, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field Resting", wireType)
+			}
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RestingLedAt", wireType)
+			}
+			m.RestingLedAt = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RestingLedAt |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 20:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Echo", wireType)
@@ -4339,6 +4445,25 @@ func (m *Beat) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.LedAt |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Rest", wireType)
+			}
+			m.Rest = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Rest |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -5962,6 +6087,77 @@ func (m *Envelope) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 11:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.Resting = append(m.Resting, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.Resting) == 0 {
+					m.Resting = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.Resting = append(m.Resting, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field Resting", wireType)
+			}
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RestingLedAt", wireType)
+			}
+			m.RestingLedAt = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RestingLedAt |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 20:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Echo", wireType)
@@ -7514,6 +7710,25 @@ func (m *Beat) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.LedAt |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Rest", wireType)
+			}
+			m.Rest = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Rest |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

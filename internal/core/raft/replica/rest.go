@@ -1,0 +1,68 @@
+package replica
+
+import (
+	"slices"
+
+	"tidewell.dev/homeport/internal/core/raft/replica/peers"
+	"tidewell.dev/homeport/internal/limits"
+	"tidewell.dev/homeport/internal/release"
+)
+
+// A replica is looked over at every tick, for damage, comparisons and the like, and each heartbeat tells where it
+// stands. On a node with many replicas, one to which nothing happens but ordinary writes rests (package rota). It is
+// then looked over, and told of, once in limits.Rest. That is often enough to keep it current through a change of leader.
+//
+// A replica is stirred by a change of its status, its placement or its members, by a peer that comes or goes, and by
+// any news in another's standing. It stays so for as long as it is not at ease.
+
+const (
+	restBeats = int(limits.Rest / limits.RaftHeartbeat)
+	// A busy replica is stirred after so many entries, since it remembers the checksums of only four times as many.
+	stirringEntries = uint64(len(checksums{}.recent) / 4)
+	// leastCurrentAtRest is how long a replica must yet be current, to be left until its next turn.
+	leastCurrentAtRest = limits.StaleAfter / 2
+)
+
+// stir keeps a replica from resting for a while.
+func (g *Group) stir() {
+	g.seat.Unsettle(restBeats)
+	g.host.stirredAt = g.host.now
+}
+
+// AtRest reports whether every shard's replica rests, and nothing has lately happened to the directory's.
+func (h *Host) AtRest() bool {
+	isShard := func(g *Group) bool { return g.id != DirectoryGroup }
+	return h.rota.Rests() && h.now-h.stirredAt > second && !slices.ContainsFunc(h.rota.Stirred(), isShard)
+}
+
+// groupsForTick returns those that are to be looked over now. A beat of the rota is a round of heartbeats.
+func (h *Host) groupsForTick() []*Group {
+	if h.now%peers.HeartbeatEvery != 0 {
+		return h.rota.Stirred()
+	}
+	h.rota.Beat(h.Level() >= release.Rolling) // An earlier release takes a standing that is left out for withdrawn.
+	return h.rota.Due()
+}
+
+// reviewRest follows each round of heartbeats.
+func (h *Host) reviewRest(groups []*Group) {
+	for _, g := range groups {
+		g.described = nil
+		if h.rota.Rests() && !g.atEase() {
+			g.seat.Stir()
+		}
+	}
+}
+
+// atEase reports whether a replica has nothing under way but ordinary writes.
+func (g *Group) atEase() bool {
+	ck, repair := &g.checker, &g.repairer.repair
+	serves := g.id != DirectoryGroup && g.node != nil && g.status.Ready && (g.leader != nil || g.status.Leading) &&
+		!g.verifier.unplaced() && g.Current(g.host.m.Now().Add(leastCurrentAtRest)) && !g.elector.fitness.lagging
+	mends := repair.busy || repair.damaged > 0 || g.repairer.mayNeedItsLog() || len(g.log.head.Kept) > 0 || g.rescues()
+	compares := ck.wantsComparison() || ck.needed || ck.unsureAt != 0 || ck.compared.GetScanning() ||
+		g.lead != nil && (g.lead.comparisons.running || len(g.lead.comparisons.later) > 0)
+	behind := func(node string) bool { return node != g.host.name && g.host.Up(node) && !g.prover.knownCurrent(node) }
+	return serves && !mends && !compares && !slices.ContainsFunc(g.membership().GetVoters(), behind) &&
+		(g.lead == nil || g.memberKeeper.asPlaced())
+}

@@ -1,0 +1,127 @@
+// Package rota decides which of a node's shards are looked after at each beat of a timer.
+//
+// Much of a node's work is to look at every shard many times a second, in case something is to be done. With thousands
+// of shards that would fill its loop. So on a node that has more than a Few, a shard rests unless something has
+// stirred it. Those that rest take turns, so that each is still looked at once in a period.
+//
+// # Invariants
+//
+//   - A stir that is forgotten costs at most a period. No answer may depend on one.
+//   - Members are always visited in the order of their IDs.
+package rota
+
+import (
+	"cmp"
+	"slices"
+)
+
+// Few is how many members are looked at on every beat, whether or not they are stirred.
+const Few = 64
+
+// Rota is a set of members. It belongs to the loop.
+type Rota[T any] struct {
+	period int64 // beats
+	few    int
+
+	all   []T // replaced, never changed
+	seats []*Seat
+
+	clock
+}
+
+// clock is the part of a Rota that its seats need.
+type clock struct {
+	beat int64
+	// allUntil is the last beat at which every member is stirred.
+	allUntil int64
+	// rests says that members may rest during this beat.
+	rests bool
+}
+
+// Seat is one member's place in a Rota.
+type Seat struct {
+	clock *clock
+	id    uint32
+	until int64 // the last beat at which it is stirred
+}
+
+// New returns a rota in which each member is visited at least once in so many beats. If always is set, even a few rest.
+func New[T any](period int, always bool) *Rota[T] {
+	r := &Rota[T]{period: int64(period), few: Few}
+	if always {
+		r.few = 0
+	}
+	return r
+}
+
+// Add gives a member a seat, and stirs it.
+func (r *Rota[T]) Add(id uint32, member T) *Seat {
+	i, _ := r.find(id)
+	seat := &Seat{clock: &r.clock, id: id}
+	seat.Unsettle(int(r.period))
+	r.all = slices.Insert(slices.Clone(r.all), i, member)
+	r.seats = slices.Insert(r.seats, i, seat)
+	return seat
+}
+
+// Remove takes a member out, unless it has been.
+func (r *Rota[T]) Remove(seat *Seat) {
+	if i, found := r.find(seat.id); found && r.seats[i] == seat {
+		r.all = slices.Delete(slices.Clone(r.all), i, i+1)
+		r.seats = slices.Delete(r.seats, i, i+1)
+	}
+}
+
+func (r *Rota[T]) find(id uint32) (int, bool) {
+	return slices.BinarySearchFunc(r.seats, id, func(s *Seat, id uint32) int { return cmp.Compare(s.id, id) })
+}
+
+// Beat begins the next beat. Unless mayRest is set, every member is stirred for that.
+func (r *Rota[T]) Beat(mayRest bool) {
+	r.beat++
+	r.rests = mayRest && len(r.all) > r.few
+}
+
+// Rests reports whether any member may rest during this beat.
+func (r *Rota[T]) Rests() bool { return r.rests }
+
+// All returns every member. Like the lists below it can be ranged over while members come and go, and must not be changed.
+func (r *Rota[T]) All() []T { return r.all }
+
+// Stirred returns the members that do not rest.
+func (r *Rota[T]) Stirred() []T { return r.list(false) }
+
+// Due returns those, and the resting members whose turn it is.
+func (r *Rota[T]) Due() []T { return r.list(true) }
+
+func (r *Rota[T]) list(withTurns bool) (members []T) {
+	if r.allStirred() {
+		return r.all
+	}
+	turn := uint32(r.beat % r.period)
+	for i, s := range r.seats {
+		if s.until >= r.beat || withTurns && s.id%uint32(r.period) == turn {
+			members = append(members, r.all[i])
+		}
+	}
+	return members
+}
+
+// StirAll stirs every member for a period.
+func (r *Rota[T]) StirAll() { r.allUntil = r.beat + r.period }
+
+func (c *clock) allStirred() bool { return !c.rests || c.allUntil >= c.beat }
+
+// Stir has the member visited for the rest of this beat, and at the next.
+func (s *Seat) Stir() { s.Unsettle(1) }
+
+// Unsettle is Stir for several beats.
+func (s *Seat) Unsettle(beats int) { s.until = max(s.until, s.clock.beat+int64(beats)) }
+
+// Resting reports whether the member is visited only in its turn.
+func (s *Seat) Resting() bool { return !s.clock.allStirred() && s.until < s.clock.beat }
+
+// WillRest reports whether it will be Resting at the next beat, unless something stirs it.
+func (s *Seat) WillRest() bool {
+	return s.clock.rests && max(s.until, s.clock.allUntil) <= s.clock.beat
+}
