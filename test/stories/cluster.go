@@ -33,6 +33,8 @@ type Cluster struct {
 	// Started has the machine of every node that may be running, and attended says that an operator is. See attend.
 	Started  []*sim.Machine
 	attended bool
+	// operatorAway keeps that operator from looking.
+	operatorAway bool
 	upsets
 	// witnessDisk is nil while the witness has no folder.
 	witnessDisk *memfs.FS

@@ -131,6 +131,8 @@ func (c ShardApart) CopyDisks(region pb.Region) (putBack func()) {
 // DieBeforeTheEpochBump has two shards that have both forgotten go on by an operator's word, while the directories can agree nothing.
 func (c ShardApart) DieBeforeTheEpochBump(region pb.Region) {
 	before := c.Nodes[East][0].Core.Vitals().Standing.EpochBumps
+	c.operatorAway = true // who would give the word too soon
+	defer func() { c.operatorAway = false }()
 	c.Eventually("the shards wait for a word", func() bool {
 		return c.WaitsFor(East, pb.WaitBothForgot) || c.WaitsFor(West, pb.WaitBothForgot)
 	})

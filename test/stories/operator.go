@@ -26,6 +26,9 @@ func (c *Cluster) Attend() {
 
 func (c *Cluster) attendEverySecond() {
 	c.After(time.Second, c.attendEverySecond)
+	if c.operatorAway {
+		return
+	}
 	ask := &pb.Request{Body: &pb.Request_Status{Status: &pb.StatusRequest{}}}
 	for _, region := range []pb.Region{East, West} {
 		running := slices.DeleteFunc(slices.Clone(c.Nodes[region]), func(n *Node) bool {

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"tidewell.dev/homeport/internal/limits"
 	"tidewell.dev/homeport/internal/machine"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 	. "tidewell.dev/homeport/test/stories"
@@ -179,9 +180,19 @@ func passOnPastAStaleFollower(t *testing.T, sinceRestart time.Duration) {
 	c.Must(East, Get("acme", "a", token))
 	restarted = true
 	c.RestartWith(East, old)
+	staleAt := c.Now() + limits.StaleAfter - 2*limits.RaftHeartbeat
 	c.Run(sinceRestart)
 	for range 12 {
-		c.ReadsFrom(West, c.Next(East), Get("acme", "a", ""), "2")
+		// A node can pass nothing on until it has found West. Its first answer must be right.
+		n := c.Next(East)
+		r := c.DoAt(n, Get("acme", "a", ""))
+		for r.GetError().GetCode() == pb.Code_CODE_NOT_CAUGHT_UP && c.Now() < staleAt {
+			c.Run(10 * time.Millisecond)
+			r = c.DoAt(n, Get("acme", "a", ""))
+		}
+		if string(r.GetGet().GetValue()) != "2" || r.AnsweredBy != West {
+			c.Fatalf("%s answered %v, want 2 by West", n.Name, r)
+		}
 	}
 }
 
