@@ -11,7 +11,8 @@
 //     while as few as possible lead them;
 //   - what is already in place stays, so arranging an arrangement changes nothing.
 //
-// Relieve then moves shards out of the cells that have too much work or too many bytes.
+// Relieve then moves shards out of the cells that have too much work or too many bytes, and leaves a cell to itself
+// for a shard that fills one.
 package placement
 
 import (

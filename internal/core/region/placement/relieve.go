@@ -23,7 +23,7 @@ const (
 	// A cell is busy above this multiple of its fair share of the work, unless it has less than quietWork.
 	busyRatio = 1.1
 	quietWork = 1000
-	// A move must take this much of a fair share off the busier of its two cells.
+	// A move must take this much of a fair share off the busier of its two cells, or else half of what a mean shard does.
 	leastGain = 0.02
 	// A cell is crowded above this multiple of its fair share of the bytes, if they fill a third of its disks.
 	crowdedRatio = 1.25
@@ -63,6 +63,7 @@ type scales struct {
 	cells               []*weighedCell
 	weights             []Weight // by shard
 	fairWork, fairBytes float64
+	leastGain           float64 // of a fair share
 	moved               map[*shard]bool
 }
 
@@ -77,7 +78,7 @@ func Relieve(nodes []Node, groups [][]string, weights []Weight, diskOf func(node
 	cells := r.formCells(shards)
 	assign(cells, shards)
 	sc := newScales(cells, weights, func(n int) Disk { return diskOf(r.nodes[n].Name) })
-	for len(sc.moved) < mostMoves && (sc.moveForBytes() || sc.moveForWork()) {
+	for len(sc.moved) < mostMoves && (sc.moveForBytes() || sc.moveForWork() || sc.moveFromGiant()) {
 	}
 	if len(sc.moved) == 0 {
 		return nil
@@ -87,6 +88,7 @@ func Relieve(nodes []Node, groups [][]string, weights []Weight, diskOf func(node
 
 func newScales(cells []*cell, weights []Weight, diskOf func(node int) Disk) *scales {
 	sc := &scales{weights: weights, moved: map[*shard]bool{}}
+	sc.leastGain = min(leastGain, float64(len(cells))/float64(2*len(weights)))
 	capacity := float64(totalCapacity(cells))
 	for _, c := range cells {
 		weighed := &weighedCell{cell: c, Weight: Weight{Work: make([]float64, len(weights[0].Work))}, disk: UnknownDisk}
@@ -148,7 +150,7 @@ func (sc *scales) moveForWork() bool {
 		found := sc.moveBest(from, func(w *Weight, to *weighedCell) float64 {
 			work := w.recentWork()
 			gain := from.workWith(0) - max(from.workWith(-work), to.workWith(work))
-			if gain < leastGain*sc.fairWork || sc.crowded(to, w.Bytes) || !sc.lasts(w, from, to) {
+			if gain < sc.leastGain*sc.fairWork || sc.crowded(to, w.Bytes) || !sc.lasts(w, from, to) {
 				return 0
 			}
 			return gain / (float64(w.Bytes) + usualBytes)
@@ -162,13 +164,57 @@ func (sc *scales) moveForWork() bool {
 
 // lasts reports whether a move would have gained something in every period.
 func (sc *scales) lasts(w *Weight, from, to *weighedCell) bool {
-	periods := int(min(leastPeriods+w.Bytes/bytesAPeriod, MostPeriods))
-	if periods > len(w.Work) {
+	if w.periodsToJudge() > len(w.Work) {
 		return false
 	}
-	for i, work := range w.Work[:periods] {
+	for i, work := range w.Work[:w.periodsToJudge()] {
 		after := max((from.Work[i]-work)/float64(from.capacity), (to.Work[i]+work)/float64(to.capacity))
-		if from.Work[i]/float64(from.capacity)-after < leastGain/2*sc.fairWork {
+		if from.Work[i]/float64(from.capacity)-after < sc.leastGain/2*sc.fairWork {
+			return false
+		}
+	}
+	return true
+}
+
+// periodsToJudge is for how long a move of the shard must have been right.
+func (w *Weight) periodsToJudge() int {
+	return int(min(leastPeriods+w.Bytes/bytesAPeriod, MostPeriods))
+}
+
+// moveFromGiant gives a cell of its own to a shard that alone has more than a cell's fair share of the work. No move
+// can relieve that cell much, and its other shards would wait behind the giant however little they do themselves.
+func (sc *scales) moveFromGiant() bool {
+	for _, from := range slices.Backward(sc.cells) {
+		if len(from.shards) < 2 {
+			continue
+		}
+		busiest := slices.MaxFunc(from.shards, func(a, b *shard) int {
+			return cmp.Compare(sc.weights[a.id].recentWork(), sc.weights[b.id].recentWork())
+		})
+		giant := &sc.weights[busiest.id]
+		if work := giant.recentWork(); work < quietWork || work/float64(from.capacity) <= busyRatio*sc.fairWork {
+			continue
+		}
+		found := sc.moveBest(from, func(w *Weight, to *weighedCell) float64 {
+			if w == giant || sc.crowded(to, w.Bytes) || !staysLighter(to, w, from, giant) {
+				return 0
+			}
+			return 1 / (1 + to.workWith(w.recentWork()))
+		})
+		if found {
+			return true
+		}
+	}
+	return false
+}
+
+// staysLighter reports whether a cell with one more shard would, in every period, have had less to do than a giant alone.
+func staysLighter(to *weighedCell, w *Weight, from *weighedCell, giant *Weight) bool {
+	if w.periodsToJudge() > len(w.Work) {
+		return false
+	}
+	for i, work := range w.Work[:w.periodsToJudge()] {
+		if (to.Work[i]+work)/float64(to.capacity)*busyRatio >= giant.Work[i]/float64(from.capacity) {
 			return false
 		}
 	}
@@ -182,7 +228,7 @@ func (sc *scales) moveForBytes() bool {
 	for _, from := range slices.Backward(sc.cells) {
 		found := sc.crowded(from, 0) && sc.moveBest(from, func(w *Weight, to *weighedCell) float64 {
 			gain := from.bytesWith(0) - max(from.bytesWith(-w.Bytes), to.bytesWith(w.Bytes))
-			if gain < leastGain*sc.fairBytes || sc.busy(to, w.recentWork()) {
+			if gain < sc.leastGain*sc.fairBytes || sc.busy(to, w.recentWork()) {
 				return 0
 			}
 			return gain

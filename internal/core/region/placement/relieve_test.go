@@ -119,3 +119,61 @@ func TestShardsLeaveALargeOneOnlyOnceItsDisksAreFilling(t *testing.T) {
 		t.Errorf("on small disks: %v", got)
 	}
 }
+
+// relieveFully goes on until nothing moves.
+func relieveFully(t *testing.T, nodes []Node, groups [][]string, weights []Weight) [][]string {
+	for range 50 {
+		next := Relieve(nodes, groups, weights, roomy)
+		if next == nil {
+			return groups
+		}
+		groups = next
+	}
+	t.Fatal("shards keep moving")
+	return nil
+}
+
+func TestAGiantGetsACellOfItsOwn(t *testing.T) {
+	for _, shards := range []int{48, 192, 768} {
+		nodes, groups := cellsOf(4, shards)
+		work := make([]float64, shards)
+		for i := range work {
+			work[i] = float64(i % 3 * 60_000 / shards) // A third of them are idle.
+		}
+		work[1] = 40_000
+		after := relieveFully(t, nodes, groups, steady(work, 1<<20, leastPeriods))
+		if !slices.Equal(after[1], groups[1]) {
+			t.Errorf("of %d shards, the giant moved", shards)
+		}
+		for i, placed := range after {
+			if i != 1 && slices.Contains(after[1], placed[0]) {
+				t.Fatalf("shard %d of %d still shares the giant's cell", i, shards)
+			}
+		}
+	}
+}
+
+func TestABurstGetsNoCellOfItsOwn(t *testing.T) {
+	nodes, groups := cellsOf(4, 48)
+	weights := steady(make([]float64, 48), 1<<20, leastPeriods)
+	weights[1].Work = []float64{40_000, 40_000, 0, 0}
+	if Relieve(nodes, groups, weights, roomy) != nil {
+		t.Error("shards moved")
+	}
+}
+
+func TestManySmallShardsAreEvenedToo(t *testing.T) {
+	const shards = 768
+	nodes, groups := cellsOf(4, shards)
+	work := make([]float64, shards)
+	for i := range work {
+		work[i] = 100
+		if i < shards/4 {
+			work[i] = 150
+		}
+	}
+	after := relieveFully(t, nodes, groups, steady(work, 1<<20, leastPeriods))
+	if before, now := busiestCell(groups, work), busiestCell(after, work); now > before*0.85 {
+		t.Errorf("the busiest cell went from %.2f to %.2f", before, now)
+	}
+}
