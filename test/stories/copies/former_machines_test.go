@@ -133,6 +133,7 @@ func TestOneVouchEndsTheWaitOfMachinesThatTheWitnessHasDisputed(t *testing.T) {
 		start()
 	}
 	c.Run(6 * time.Second)
+	c.Eventually("the shard has begun a history", func() bool { return c.WaitsFor(East, pb.WaitShardUnconfirmed) })
 	vouches := 0
 	for written := false; !written && vouches < 3; vouches++ {
 		Equal(c, "the refusal of the word", c.DoAt(moved[0], Vouch("region")).GetError(), nil)

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"tidewell.dev/homeport/internal/core/raft/replica/replicapb"
+	"tidewell.dev/homeport/internal/machine"
 	"tidewell.dev/homeport/internal/vfs/memfs"
 )
 
@@ -323,6 +324,7 @@ func withRivals(t *testing.T) (c *cluster, a *node) { return withRivalsAfter(t, 
 // withRivalsAfter says how a is stopped.
 func withRivalsAfter(t *testing.T, stop func(*cluster, ...*node)) (c *cluster, a *node) {
 	c, a, b, third := armed(t, 2*time.Second)
+	c.Calendar = b.m.Wall() // so that a disk's later ID is the higher one
 	old := b.copyOfDisk()
 	c.kill(c.nodes...)
 	c.start(a, b)
@@ -472,9 +474,13 @@ func TestAnotherRestartDoesNotStandInForTheReportOfARivalHistory(t *testing.T) {
 	_ = c.leader(0).propose()
 	c.Run(time.Second)
 	c.killProcess(c.nodes[1:]...)
-	c.start(c.nodes[1:]...)
-	c.await("b and c to meet", time.Second, func() bool { return c.node("b").host.Up("c") && c.node("c").host.Up("b") })
-	c.start(a) // Both then have its report before it erases itself.
+	// Both must have a's report from before it erases itself, so the first of them to get that tells a nothing more.
+	compared := func(name string) bool { l := c.node(name).lists[0]; return l != nil && l.group.verifier.compared }
+	blocked := c.Blocked
+	c.Blocked = func(from, to machine.Peer) bool {
+		return blocked(from, to) || to.Address == "a" && compared(from.Address) && compared("b") != compared("c")
+	}
+	c.start(c.nodes...)
 	c.await("a's suspected loss", time.Second, func() bool {
 		l := a.lists[0]
 		return l != nil && l.group.log.head.Forked && l.group.verifier.suspectedLoss.lossy

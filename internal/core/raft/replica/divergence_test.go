@@ -226,6 +226,8 @@ func TestARestartDoesNotForgetADivergence(t *testing.T) {
 	c.summed("c").misapplied = 7
 	c.write(1)
 	c.await("the verdict", 5*time.Second, func() bool { return c.summed("c").group.holder.held != nil })
+	syncer := &c.node("c").host.syncer
+	c.await("its sync", tick, func() bool { return syncer.durable >= syncer.wanted })
 	c.kill(c.node("c"))
 	c.start(c.node("c"))
 	c.wantRebuilt("c")
