@@ -93,8 +93,8 @@ const (
 	_ = uint64(SteadyDownAfter - 2*RaftHeartbeat)
 	// A node that has been late is given more time, never less.
 	_ = uint64(UnsteadyDownAfter - SteadyDownAfter)
-	// The death of a leader must interrupt no read, so the last proof, which is two heartbeats old, outlasts the
-	// change.
+	// The death of a leader must interrupt no read, so the last proof, which is a rest and two heartbeats old,
+	// outlasts the change.
 	_ = uint64(StaleAfter - (Rest + 2*RaftHeartbeat + LeaderChange))
 	// A write that arrives as its shard's leader dies must be proposed by the next one, and not refused.
 	_ = uint64(WriteWait - LeaderChange)

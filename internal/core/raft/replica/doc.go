@@ -9,7 +9,8 @@
 // Proposals wait for a round (round.go). Rounds and messages only mark their groups as touched. A turn (turn.go) then
 // does the work of all touched groups at once: it appends to the log, sends one message a peer, and gives what is
 // committed to workers, which apply it (apply.go). A leader sends entries while it syncs them; acknowledgements and
-// votes, its own included, wait for the sync (sync.go).
+// votes, its own included, wait for the sync (sync.go). A busy leader sends one of its two followers several rounds at
+// a time (standby.go), and followers apply several at a time (lumps.go).
 //
 // # The disk
 //
@@ -26,7 +27,8 @@
 //
 // Raft's own timers never run. Each pair of nodes that shares a group exchanges heartbeats (package peers),
 // and elections follow from their absence (election.go). A group is looked after, once a
-// tick, only while it has something left to do (lead.go); an idle one costs nothing. One policy says which replica
+// tick, only while it has something left to do (lead.go); on a node with many, an idle one rests (rest.go).
+// One policy says which replica
 // should lead (package succession): the one with the smallest handicap, and among equals the first of the placement.
 // Whether the node itself is fit to lead is for package health to say (health.go).
 // A roll call (rollcall.go) tells a leader when it last certainly led. Heartbeats also prove to each replica

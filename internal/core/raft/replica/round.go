@@ -7,8 +7,8 @@ import (
 )
 
 // A sync and a packet cost a small machine far more than the writes in them do. So a busy node
-// submits the proposals of all the groups that it leads together, in rounds. A round is one sync on
-// each machine, and one packet to each follower and back. An idle node starts one at once.
+// submits the proposals of all the groups that it leads together, in rounds. A round is one sync here,
+// and one packet to a follower, one sync there and one packet back (standby.go). An idle node starts one at once.
 //
 // The wait for a round is kept in proportion to the time that one takes to commit. That is long where packets and
 // syncs are dear, or where the nodes are short of time, and there the node has fewer. It is never all of that time, so

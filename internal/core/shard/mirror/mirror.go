@@ -6,7 +6,8 @@
 // a re-seed, a trim. It decides nothing. Every proposal is judged again where it is applied, so a
 // stream may be wrong, late or one of two, and all its state is lost without harm with its leadership.
 //
-// Streams whose peer shards are on one node share that node's envelopes, heartbeats and timers. Every replica,
+// Streams whose peer shards are on one node share that node's envelopes, heartbeats and timers, and an idle
+// one rests (rest.go). Every replica,
 // whether it leads or not, keeps the lag probes that its lag is measured by (lag.go).
 package mirror
 
