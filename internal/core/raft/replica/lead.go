@@ -77,6 +77,10 @@ type replicator struct {
 
 	readBacks       []*readBack // for followers, while it leads
 	keepRecentUntil ticks       // or zero. See keepsRecent.
+
+	// otherMembers is what others last returned, and othersOf the membership that it was made from.
+	otherMembers []string
+	othersOf     *replicapb.Membership
 }
 
 func (rep *replicator) beginLeadership() {
@@ -128,8 +132,12 @@ func (rep *replicator) follower(node string) *follower {
 }
 
 // others lists the members but for this replica.
+// The list must not be changed.
 func (rep *replicator) others() []string {
-	return without(union(rep.membership().GetVoters(), rep.membership().GetLearners()), rep.host.name)
+	if m := rep.membership(); m != rep.othersOf {
+		rep.othersOf, rep.otherMembers = m, slices.Clip(without(union(m.GetVoters(), m.GetLearners()), rep.host.name))
+	}
+	return rep.otherMembers
 }
 
 func (rep *replicator) progress(node string) (found tracker.Progress) {

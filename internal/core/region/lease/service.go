@@ -116,7 +116,7 @@ func (s *Service) Holds(term uint64) bool {
 
 // Standing implements Holder.
 func (s *Service) Standing() Standing {
-	v := s.published.Load()
+	v, now := s.published.Load(), s.m.Now()
 	failoverTerm, bulletin := v.share.failoverTerm, v.share.bulletin
 	witness, settings := "down", s.agreedSettings(v)
 	if settings.TwoSites() {
@@ -129,15 +129,15 @@ func (s *Service) Standing() Standing {
 		OldLeaseExpired: bulletin.GetOldLeaseExpired(), Waiting: bulletin.GetWaiting(), Vouched: bulletin.GetVouched(),
 		VouchedAt: v.share.dateOfVouch(bulletin.GetFounding().GetIncarnation()),
 		Absent:    bulletin.GetAbsent(), EpochBumps: failoverTerm.GetEpochBumps(), EpochBumpOwed: bulletin.GetEpochBumpOwed(), Skip: skipOf(failoverTerm, v.share.region),
-		LinkUp: v.link.up(s.m.Now()), RemoteDirectoryUp: bulletin.GetRemoteUp(), LinkCut: bulletin.GetLinkCut(), Witness: witness,
+		LinkUp: v.link.up(now), RemoteDirectoryUp: bulletin.GetRemoteUp(), LinkCut: bulletin.GetLinkCut(), Witness: witness,
 		WitnessUnsettled: settings.GetUnsettled(), WordHeldUp: bulletin.GetWordHeldUp(), Stranger: bulletin.GetStranger(), Disowned: bulletin.GetIsDisowned(),
 		MovedUnseen: bulletin.GetMovedUnseen(), Overlapped: bulletin.GetOverlapped(), Unchecked: uncheckedOf(failoverTerm, v.share.region),
 		AwaitsWitness: bulletin.GetAwaitsWitness(), AfterBlackout: bulletin.GetAfterBlackout(), HasMoved: bulletin.GetHasMoved(),
 		RemoteFounding: bulletin.GetRemoteFounding().GetIncarnation(), RestartEpochBumps: min(v.share.restartEpochBumps, failoverTerm.GetEpochBumps()),
 		NamesakeMayRun: bulletin.GetNamesakeMayRun(), WasDeposed: v.share.lastDeposedTerm != 0,
 
-		WitnessStaysDown:   witness == "down" && s.m.Now().Sub(max(s.started, v.witnessUpAt)) >= witnessRestartTime,
-		LinkUntried:        v.link.probed == 0 && s.m.Now().Sub(s.started) < limits.LinkTimeout,
+		WitnessStaysDown:   witness == "down" && now.Sub(max(s.started, v.witnessUpAt)) >= witnessRestartTime,
+		LinkUntried:        v.link.probed == 0 && now.Sub(s.started) < limits.LinkTimeout,
 		MayAbandonLog:      v.share.mayAbandonLog(),
 		MayLackOutage:      bulletin.GetMayLackOutage(),
 		WitnessKeepsNoFile: bulletin.GetWitnessKeepsNoFile(),
@@ -145,7 +145,7 @@ func (s *Service) Standing() Standing {
 		DisksVouched: bulletin.GetDisksVouchedIn() != 0 && bulletin.GetDisksVouchedIn() == failoverTerm.GetTerm(), DisksVouchedAt: v.share.disksVouch.in(failoverTerm.GetTerm()),
 		Recovery:       bulletin.GetRecovery(),
 		DecidedAt:      v.share.decision.in(failoverTerm.GetTerm()),
-		WitnessAnswers: v.link.witnessAnswers(s.m.Now()) || bulletin.GetWitnessAnswers() && s.m.Now().Sub(v.share.bulletinAsked) < contactTimeout,
+		WitnessAnswers: v.link.witnessAnswers(now) || bulletin.GetWitnessAnswers() && now.Sub(v.share.bulletinAsked) < contactTimeout,
 	}
 }
 
