@@ -76,6 +76,7 @@ func TestAStrandedOrderKeepsANumberThatNobodyElseGets(t *testing.T) {
 	c.BringBack(East)
 	Equal(c, "the number in the ledger", c.ItemsFor("b")[0].Asked[1].Next.Number, 2)
 	Equal(c, "the refused replays", c.ReplayAll(West), "")
+	c.Converge() // A read without a token may go to a follower.
 	c.WantRecord("b", `{"no":2}`)
 	c.WantRecord("c", `{"no":3}`)
 	Equal(c, "a repeat's number", lastNumber(c, East, order("c")), 3)

@@ -98,7 +98,7 @@ func (s *stream) atEase() bool {
 		return false
 	}
 	a := s.shard.ShardState()
-	linked := s.introduced && s.heardWithin(silentAfter) && s.granted() && s.ledAt() != 0 && s.gap == nil
+	linked := s.heardWithin(silentAfter) && s.granted() && s.ledAt() != 0 && s.gap == nil
 	sent := s.delivered == a.Outbox.End && len(s.waiters) == 0 && s.counted.writes.Len() == 0 && !s.queued() && !s.peerStarved
 	taken := s.missing() == 0 && s.acknowledged == a.Inbox.End && s.proposals == 0 && !s.holding()
 	works := s.tending || s.reconciling || s.recording || s.reseeding || s.restoring || s.mergingLosses ||
