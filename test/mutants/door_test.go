@@ -164,7 +164,7 @@ var doorMutants = []mutant{
 	},
 	{
 		"door: let the log for a deposed region fill the survivor's disks",
-		[]edit{{"shard/mirror/budget.go", "mr.space(); known {", "mr.space(); known && false {"}},
+		[]edit{{"shard/mirror/budget.go", "spaceOf(mr.streams); known {", "spaceOf(mr.streams); known && false {"}},
 		catcher{"test/stories/mirroring", "TestASurvivorOutlastsAnOutageOfAnyLength"},
 	},
 	{

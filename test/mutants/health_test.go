@@ -22,7 +22,7 @@ var healthMutants = []mutant{
 		"health/waits.go", "max(feltAtTimes, worseFactor*theirs.Longest)", "feltAtTimes",
 		healthStory("TestNodesThatAreAllAlikeAreNotSick")),
 	oneEdit("health: hold catching up against a node",
-		"raft/replica/health.go", "now.Sub(proof.madeAt), pv.keptUp", "now.Sub(proof.madeAt), true",
+		"raft/replica/health.go", "longestLump, 0), pv.keptUp", "longestLump, 0), true",
 		healthStory("TestANodeThatCatchesUpAfterARestartIsNotSick")),
 	oneEdit("health: leave replicas on a sick node",
 		"region/directory/sick_nodes.go", "return v.Lasting &&", "return false &&",

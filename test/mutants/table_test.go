@@ -1287,7 +1287,7 @@ var mutants = []mutant{
 	},
 	{
 		"prove a replica current by voters of another history",
-		[]edit{{"raft/replica/current.go", " && pv.historian.holdsRestartID(s.RestartId)", ""}},
+		[]edit{{"raft/replica/standings.go", " && pv.historian.holdsRestartID(s.RestartId)", ""}},
 		catcher{"internal/core/raft/replica", "TestAVoterOfAnotherHistoryProvesNoReplicaCurrent"},
 	},
 	{
