@@ -67,6 +67,8 @@ def test_no_guard_is_dropped(db: Client, tenant: str, options: dict[str, Any], e
     db.put(tenant, "k", {"n": 1})
     with pytest.raises(error):
         db.put(tenant, "k", {"n": 2}, **options)
+    with pytest.raises(error):
+        db.merge(tenant, "k", {"n": 2}, **options)
     assert db.get(tenant, "k").value == {"n": 1}
 
 
@@ -78,7 +80,7 @@ def test_a_bad_key_is_refused(db: Client, tenant: str, key: str) -> None:
         db.put(tenant, key, 1)
 
 
-@pytest.mark.parametrize("value", [float("nan"), Decimal("Infinity"), {1, 2}, b"\xff"])
+@pytest.mark.parametrize("value", [float("nan"), Decimal("Infinity"), {1, 2}, b"bytes"])
 def test_what_is_not_json_is_refused(db: Client, tenant: str, value: object) -> None:
     with pytest.raises(homeport.InvalidError):
         db.put(tenant, "k", {"v": value})

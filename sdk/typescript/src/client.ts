@@ -89,7 +89,13 @@ export class Client {
   /** Saves a JSON document. */
   async put(tenant: string, key: string, value: unknown, options: o.RecordOptions = {}): Promise<Saved> {
     checkOptions(options, o.recordOptions);
-    return this.#commit(tenant, [guarded({ put: key, value }, options)], options);
+    if (options.if !== undefined) return this.#commit(tenant, [guarded({ put: key, value }, options)], options);
+    // A PUT costs the node less than a commit, but takes no `if`.
+    const conditions = {
+      ...(options.ifMatch !== undefined && { "if-match": header("ifMatch", options.ifMatch) }),
+      ...(options.ifAbsent && { "if-none-match": "*" }),
+    };
+    return this.#saved(tenant, await this.#write("PUT", recordPath(tenant, key), value, options, conditions));
   }
 
   /** Applies a JSON Merge Patch to a record that exists. */
@@ -130,7 +136,7 @@ export class Client {
   /** Returns a record, or throws NotFoundError. */
   async get<T = unknown>(tenant: string, key: string, options: o.ReadOptions = {}): Promise<StoredRecord<T>> {
     checkOptions(options, o.readOptions);
-    const request = this.#request("GET", `${tenantPath(tenant)}/records/${segment("a key", key)}`, options);
+    const request = this.#request("GET", recordPath(tenant, key), options);
     const answer = await this.#read(tenant, request, options);
     const { etag = "", "homeport-token": token = "" } = answer.reply.headers;
     return { key, value: body(answer), etag, token, unconfirmed: answer.unconfirmed };
@@ -253,12 +259,12 @@ export class Client {
     return timeoutMs === undefined ? this.#timeoutMs : positive(timeoutMs);
   }
 
-  #request(method: string, path: string, options: o.CallOptions, content?: object): Request {
+  #request(method: string, path: string, options: o.CallOptions, content?: unknown): Request {
     return {
       method,
       path,
-      headers: content ? { "content-type": "application/json" } : {},
-      body: content ? bounded(encode(content)) : null,
+      headers: method === "GET" ? {} : { "content-type": "application/json" },
+      body: method === "GET" ? null : bounded(encode(content)),
       timeoutMs: this.#timeout(options),
       waitMs: 0,
       idempotencyKey: undefined,
@@ -266,8 +272,9 @@ export class Client {
     };
   }
 
-  async #write(method: string, path: string, content: object, options: o.WriteOptions): Promise<Answer> {
+  async #write(method: string, path: string, content: unknown, options: o.WriteOptions, headers = {}): Promise<Answer> {
     const request = this.#request(method, path, options, content);
+    Object.assign(request.headers, headers);
     request.idempotencyKey = options.idempotencyKey ?? randomUUID();
     request.headers["idempotency-key"] = header("idempotencyKey", request.idempotencyKey);
     if (options.durability != null) request.headers["homeport-durability"] = header("durability", options.durability);
@@ -280,9 +287,19 @@ export class Client {
   async #commit(tenant: string, ops: readonly api.Op[], options: o.CommitOptions): Promise<Saved> {
     for (const op of ops) checkOp(op);
     const content = { ops, resolves: options.resolves };
-    const made = body<api.CommitResponse>(await this.#write("POST", `${tenantPath(tenant)}/commits`, content, options));
+    return this.#saved(tenant, await this.#write("POST", `${tenantPath(tenant)}/commits`, content, options));
+  }
+
+  #saved(tenant: string, answer: Answer): Saved {
+    const made = body<api.CommitResponse>(answer);
     this.#tokens.remember(tenant, made);
-    return { token: made.token, etag: made.etag ?? "", epoch: made.epoch, seq: made.seq, results: made.results ?? [] };
+    return {
+      token: made.token,
+      etag: made.etag ?? "",
+      epoch: made.epoch,
+      seq: made.seq,
+      results: made.results ?? [{}],
+    };
   }
 
   async #read(tenant: string, request: Request, options: o.ReadOptions): Promise<Answer> {
@@ -308,6 +325,10 @@ export class Client {
 
 function tenantPath(name: string): string {
   return `/v1/tenants/${segment("a tenant's name", name)}`;
+}
+
+function recordPath(tenant: string, key: string): string {
+  return `${tenantPath(tenant)}/records/${segment("a key", key)}`;
 }
 
 function guarded(op: api.Op, options: o.RecordOptions): api.Op {

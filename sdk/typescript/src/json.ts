@@ -55,17 +55,32 @@ export function decode(text: string): unknown {
   return JSON.parse(guarded, guarded.length === text.length ? undefined : unmark);
 }
 
-/** Refuses what JSON.stringify would quietly save as null or {}. */
-function markOrRefuse(_key: string, value: unknown): unknown {
-  if (typeof value === "bigint" || value instanceof Decimal) return `${mark}${value}`;
+function isWide(value: unknown): boolean {
+  return typeof value === "bigint" || value instanceof Decimal;
+}
+
+/**
+ * Reports whether a value has a number that needs the mark, and refuses what JSON.stringify would quietly save as null
+ * or {}. A replacer could do this too, but would double the time for every document.
+ */
+function inspect(value: unknown): boolean {
   if (typeof value === "number" && !Number.isFinite(value)) throw new TypeError(`${value} is not a JSON number`);
+  if (isWide(value)) return true;
+  if (typeof value !== "object" || value === null) return false;
   if (value instanceof Map || value instanceof Set) throw new TypeError("a Map or a Set has no JSON form");
-  return value;
+  if ("toJSON" in value && typeof value.toJSON === "function") return true; // Its result may have such a number.
+  let found = false;
+  if (Array.isArray(value)) for (const item of value) found = inspect(item) || found;
+  else for (const name in value) found = inspect((value as Record<string, unknown>)[name]) || found;
+  return found;
 }
 
 export function encode(value: unknown): string {
   try {
-    return JSON.stringify(value, markOrRefuse).replace(marked, "$1");
+    const replacer = inspect(value) ? (_: string, v: unknown) => (isWide(v) ? `${mark}${v}` : v) : undefined;
+    const text: string | undefined = JSON.stringify(value, replacer);
+    if (text === undefined) throw new TypeError(`${typeof value} has no JSON form`);
+    return replacer ? text.replace(marked, "$1") : text;
   } catch (cause) {
     throw new InvalidError(`the request is not JSON: ${cause}`, { cause });
   }

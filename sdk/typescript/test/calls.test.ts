@@ -75,7 +75,10 @@ test("no guard is dropped", async () => {
     [{ timeoutMs: 0 }, InvalidError],
     [{ if_match: "x" }, InvalidError],
   ];
-  for (const [options, kind] of cases) await assert.rejects(db.put(tenant, "k", { n: 2 }, options), kind);
+  for (const [options, kind] of cases) {
+    await assert.rejects(db.put(tenant, "k", { n: 2 }, options), kind);
+    await assert.rejects(db.delete(tenant, "k", options), kind);
+  }
   // @ts-expect-error The types refuse it too.
   await assert.rejects(db.commit(tenant, [{ put: "k", value: 2, if_match: undefined }]), InvalidError);
   assert.deepEqual((await db.get(tenant, "k")).value, { n: 1 });

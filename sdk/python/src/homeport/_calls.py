@@ -73,7 +73,9 @@ class Calls:
     def put(self, tenant: str, key: str, value: Any, **options: Unpack[RecordOptions]) -> Plan[Saved]:
         """Save a JSON document."""
         check(options, RecordOptions)
-        return self._commit_one(tenant, {"put": key, "value": value}, options)
+        if "if_" in options:
+            return self._commit_one(tenant, {"put": key, "value": value}, options)
+        return self._save(tenant, "PUT", _record_path(tenant, key), value, options)
 
     def merge(self, tenant: str, key: str, patch: Any, **options: Unpack[RecordOptions]) -> Plan[Saved]:
         """Apply a JSON Merge Patch to a record that exists."""
@@ -104,14 +106,14 @@ class Calls:
         body: dict[str, Any] = {"ops": list(ops)}
         if resolves is not None:
             body["resolves"] = resolves
-        return self._commit(tenant, body, options)
+        return self._save(tenant, "POST", _tenant_path(tenant) + "/commits", body, options)
 
     # Reads.
 
     def get(self, tenant: str, key: str, **options: Unpack[ReadOptions]) -> Plan[Record]:
         """Return a record, or raise NotFoundError."""
         check(options, ReadOptions)
-        request = self._request("GET", f"{_tenant_path(tenant)}/records/{segment('a key', key)}", options)
+        request = self._request("GET", _record_path(tenant, key), options)
         answer = yield from self._read(tenant, request, options)
         headers = answer.reply.headers
         return Record(key, self._body(answer), headers["etag"], headers["homeport-token"], answer.unconfirmed)
@@ -246,7 +248,7 @@ class Calls:
 
     def _request(self, method: str, path: str, options: Options, body: Any = None) -> Request:
         request = Request(method, path, self._timeout(options))
-        if body is not None:
+        if method != "GET":
             request.body = bounded(_json.encode(body))
             request.headers["content-type"] = b"application/json"
         return request
@@ -263,25 +265,33 @@ class Calls:
             request.headers["homeport-durability"] = header("durability", options["durability"])
         if "epoch" in options:
             request.headers["homeport-epoch"] = header("epoch", str(options["epoch"]))
+        if "if_match" in options:
+            request.headers["if-match"] = header("if_match", options["if_match"])
+        if options.get("if_absent"):
+            request.headers["if-none-match"] = b"*"
         answer = yield from self.cluster.call(request)
         if answer.error:
             raise answer.error
         return answer
 
     def _commit_one(self, tenant: str, op: dict[str, Any], options: Options) -> Plan[Saved]:
+        """Make a commit of one operation. A PUT costs the node less, but takes no `if`."""
         if "if_match" in options:
             op["if_match"] = options["if_match"]
         if options.get("if_absent"):
             op["if_none_match"] = "*"
         if "if_" in options:
             op["if"] = dict(options["if_"])
-        return self._commit(tenant, {"ops": [op]}, options)
+        others = {name: value for name, value in options.items() if not name.startswith("if_")}
+        return self._save(tenant, "POST", _tenant_path(tenant) + "/commits", {"ops": [op]}, others)
 
-    def _commit(self, tenant: str, body: dict[str, Any], options: Options) -> Plan[Saved]:
-        answer = yield from self._write("POST", _tenant_path(tenant) + "/commits", body, options)
+    def _save(self, tenant: str, method: str, path: str, body: Any, options: Options) -> Plan[Saved]:
+        answer = yield from self._write(method, path, body, options)
         made: api.CommitResponse = self._body(answer)
         self._remember(tenant, made)
-        return Saved(made["token"], made.get("etag", ""), made["epoch"], made["seq"], made["results"])
+        return Saved(
+            made["token"], made.get("etag", ""), made["epoch"], made["seq"], made.get("results") or [api.OpResult()]
+        )
 
     def _remember(self, tenant: str, made: api.CommitResponse) -> None:
         self.tokens.remember(tenant, Write(made["epoch"], made["seq"], made["span"], made["token"]))
@@ -317,6 +327,10 @@ def positive(timeout: float) -> float:
 
 def _tenant_path(name: str) -> str:
     return "/v1/tenants/" + segment("a tenant's name", name)
+
+
+def _record_path(tenant: str, key: str) -> str:
+    return f"{_tenant_path(tenant)}/records/{segment('a key', key)}"
 
 
 def _record(item: api.Record, token: str, answer: Answer) -> Record:

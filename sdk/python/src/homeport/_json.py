@@ -1,30 +1,43 @@
-"""JSON that changes no number, so that a document can be read, edited and saved again."""
+"""JSON that changes no number, so that a document can be read, edited and saved again.
 
+The module json cannot write a number with a given text. So a Decimal crosses it as a string that begins with a random
+mark, which no document can have been written to contain.
+"""
+
+import json
+import re
+import secrets
 from decimal import Decimal
 from typing import Any
 
-import simplejson
-
 from .errors import InvalidError
+
+_MARK = secrets.token_hex(16)
+_MARKED = re.compile(f'"{_MARK}([^"]+)"')
 
 
 def _fraction(text: str) -> float | Decimal:
-    """Return a float, unless that would be written back as another number."""
-    near = float(text)
-    if repr(near) == text:
-        return near
-    exact = Decimal(text)
+    """Return a float, unless that would be written back as another number. It keeps any 15 digits."""
+    if len(text) < 17 and "e" not in text and "E" not in text:
+        return float(text)
+    near, exact = float(text), Decimal(text)
     return near if Decimal(repr(near)) == exact else exact
 
 
-_encoder = simplejson.JSONEncoder(ensure_ascii=False, allow_nan=False, use_decimal=True, separators=(",", ":"))
-_plain = simplejson.JSONDecoder(parse_float=_fraction)
-_decimal = simplejson.JSONDecoder(parse_float=Decimal)
+def _mark(value: object) -> str:
+    if isinstance(value, Decimal) and value.is_finite():
+        return f"{_MARK}{value}"
+    raise TypeError(f"{value!r:.50} has no JSON form")
+
+
+_encoder = json.JSONEncoder(ensure_ascii=False, allow_nan=False, default=_mark, separators=(",", ":"))
+_plain = json.JSONDecoder(parse_float=_fraction)
+_decimal = json.JSONDecoder(parse_float=Decimal)
 
 
 def encode(value: Any) -> bytes:
     try:
-        return _encoder.encode(value).encode()
+        return _MARKED.sub(r"\1", _encoder.encode(value)).encode()
     except (TypeError, ValueError, RecursionError) as error:
         raise InvalidError(f"the request is not JSON: {error}") from error
 

@@ -6,7 +6,7 @@ from typing import Any
 from . import api
 
 
-@dataclass(frozen=True, slots=True)
+@dataclass(slots=True)
 class Saved:
     """A write that was acknowledged."""
 
@@ -20,7 +20,7 @@ class Saved:
     """One for each operation. That of an add is `{"value": SUM}`."""
 
 
-@dataclass(frozen=True, slots=True)
+@dataclass(slots=True)
 class Record:
     """A document, as a read found it."""
 
@@ -33,7 +33,7 @@ class Record:
     """The record may be of any age. Only a read with `accept_unconfirmed` returns such a one."""
 
 
-@dataclass(frozen=True, slots=True)
+@dataclass(slots=True)
 class Page:
     """Some records of a list, all as of one write."""
 
