@@ -8,6 +8,16 @@ var clientMutants = []mutant{
 		catcher{"client", "TestNoCallReachesAnotherCluster"},
 	},
 	{
+		"client: serve a request over HTTP that names another cluster",
+		[]edit{{"../node/api/rest/cluster.go", "case name() != wanted[0]:", "case false:"}},
+		catcher{"internal/node/api/rest", "TestARequestForAnotherClusterIsNotServed"},
+	},
+	{
+		"client: leave a waiting call until its deadline has passed",
+		[]edit{{"../../client/waiting.go", "now.Add(tick+lastChance)", "now.Add(lastChance)"}},
+		catcher{"client", "TestAWaitingCallEndsWithItsRefusalBeforeItsDeadline"},
+	},
+	{
 		"client: settle for an unconfirmed answer",
 		[]edit{{"../../client/unconfirmed.go", "case other == nil || other.fails(k):", "case true:"}},
 		catcher{"client", "TestEveryReadPrefersAConfirmedAnswerOrSaysThatItHasNone"},

@@ -158,6 +158,11 @@ var identityMutants = []mutant{
 		catcher{"test/stories/copies", "TestANewClusterWaitsOutTheLeaseThatAnEarlierEastHadAsItMoved"},
 	},
 	{
+		"identity: let a sole founder wait for nobody under a name that was used before",
+		[]edit{{"region/directory/service.go", "s.config.NameIsNew && ", ""}},
+		catcher{"internal/core/region/directory", "TestASoleFounderWaitsForOthersUnlessItsNameIsNew"},
+	},
+	{
 		"identity: overlook where a region sits until the witness grants it a lease",
 		presuming(edit{"region/witness/boot.go", "case len(ask.GetSeats()) > 0 &&", "case false &&"}),
 		catcher{"test/stories/copies", "TestASecondClusterWaitsForAnEastThatARestartedWitnessHasYetToServe"},

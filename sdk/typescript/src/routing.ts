@@ -169,8 +169,9 @@ class Call {
   #cause: Miss | undefined;
   /** Addresses that are not of this cluster. */
   readonly #strangers: string[] = [];
-  #localAsked = false;
-  #localAnswered = false;
+  readonly #asked: Region[] = [];
+  /** The regions in which a node has refused, and so is alive. */
+  readonly #answering: Region[] = [];
 
   constructor(
     private readonly cluster: Cluster,
@@ -249,10 +250,8 @@ class Call {
     this.#misses++;
     if (miss.silent) this.#silences++;
     if (miss.mayBeApplied) this.#mayBeApplied = true;
-    if (region === this.cluster.local) {
-      this.#localAsked = true;
-      if (miss.fromNode) this.#localAnswered = true;
-    }
+    this.#asked.push(region);
+    if (miss.fromNode) this.#answering.push(region);
     if (miss.fromNode || !this.#cause?.fromNode) this.#cause = miss;
     if (miss.error instanceof errors.WrongClusterError) this.#strangers.push(url);
     if (miss.error.code === "fenced") region.avoid();
@@ -262,14 +261,17 @@ class Call {
   #nextRegion(miss: Miss, region: Region): Region {
     const other = this.cluster.other(region);
     if (other === undefined || this.pinned || miss.error.code === "overloaded") return region;
+    if (other.avoided && !region.avoided && performance.now() < other.nextProbe) return region;
+    const otherIsBetter = (region.avoided && !other.avoided) || (miss.silent && this.#answering.includes(other));
     const wholeRegion = miss.fromNode && miss.error.code !== "unavailable";
-    return wholeRegion || (region.avoided && !other.avoided) || this.#misses % strikesToAvoid === 0 ? other : region;
+    return wholeRegion || otherIsBetter || this.#misses % strikesToAvoid === 0 ? other : region;
   }
 
   /** A credential made during a cut is known in one region only, so the far one's refusal proves little. */
   #mayAppeal(answer: Answer): boolean {
-    if (this.pinned || answer.via === this.cluster.local) return false;
-    return answer.error instanceof errors.UnauthenticatedError && (this.#localAnswered || !this.#localAsked);
+    const { local } = this.cluster;
+    if (this.pinned || answer.via === local || !(answer.error instanceof errors.UnauthenticatedError)) return false;
+    return this.#answering.includes(local) || !this.#asked.includes(local);
   }
 
   /** The pause is a fifth of the call's age: a short fault costs little, and a long one is asked less often. */

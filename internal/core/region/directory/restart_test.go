@@ -124,6 +124,22 @@ func TestWipedFoundersDoNotFormASecondDirectory(t *testing.T) {
 	}
 }
 
+func TestASoleFounderWaitsForOthersUnlessItsNameIsNew(t *testing.T) {
+	r := settledRegion(t, ".", 2)
+	founder := r.nodes[0]
+	r.grow("...")
+	r.must(change("drain", founder.name))
+	r.settle()
+	r.wipe(founder)
+	r.start(founder)
+	for range time.Minute / tick {
+		r.world.Run(tick)
+		if _, exists := founder.host.Replica(replica.DirectoryGroup); exists {
+			t.Fatal("the wiped founder has formed a directory")
+		}
+	}
+}
+
 func TestShardsOnSilentNodesAreNotFormedAgain(t *testing.T) {
 	r := settledRegion(t, "...", 12)
 	founders := slices.Clone(r.nodes)

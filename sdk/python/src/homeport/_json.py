@@ -10,7 +10,7 @@ import secrets
 from decimal import Decimal
 from typing import Any
 
-from .errors import InvalidError
+from .errors import InvalidError, TooLargeError
 
 _MARK = secrets.token_hex(16)
 _MARKED = re.compile(f'"{_MARK}([^"]+)"')
@@ -43,4 +43,7 @@ def encode(value: Any) -> bytes:
 
 
 def decode(body: bytes, decimals: bool = False) -> Any:
-    return (_decimal if decimals else _plain).decode(body.decode())
+    try:
+        return (_decimal if decimals else _plain).decode(body.decode())
+    except (ValueError, ArithmeticError, RecursionError) as error:
+        raise TooLargeError(f"a document is nested too deep for Python, or has too long a number: {error}") from error

@@ -166,8 +166,8 @@ class _Call:
         self._silences = 0
         self._cause: _Miss | None = None  # the miss that best says why the call has not succeeded
         self._strangers: set[str] = set()  # addresses that are not of this cluster
-        self._local_asked = False
-        self._local_answered = False
+        self._asked: set[Region] = set()
+        self._answering: set[Region] = set()  # those in which a node has refused, and so is alive
 
     def insist(self, region: Region) -> Plan[Answer]:
         while True:
@@ -240,9 +240,9 @@ class _Call:
         self._misses += 1
         self._silences += miss.silent
         self._may_be_applied |= miss.may_be_applied
-        if region is self._cluster.local:
-            self._local_asked = True
-            self._local_answered |= miss.from_node
+        self._asked.add(region)
+        if miss.from_node:
+            self._answering.add(region)
         if miss.from_node or self._cause is None or not self._cause.from_node:
             self._cause = miss
         if isinstance(miss.error, WrongClusterError):
@@ -256,8 +256,11 @@ class _Call:
         other = self._cluster.other(region)
         if other is None or self._pinned or miss.error.code == "overloaded":
             return region
+        if other.avoided and not region.avoided and time.monotonic() < other.next_probe:
+            return region
         whole_region = miss.from_node and miss.error.code != "unavailable"
-        if whole_region or (region.avoided and not other.avoided) or self._misses % _STRIKES_TO_AVOID == 0:
+        other_is_better = (region.avoided and not other.avoided) or (miss.silent and other in self._answering)
+        if whole_region or other_is_better or self._misses % _STRIKES_TO_AVOID == 0:
             return other
         return region
 
@@ -265,7 +268,7 @@ class _Call:
         """A credential made during a cut is known in one region only, so the far one's refusal proves little."""
         if self._pinned or answer.via is self._cluster.local or not _refuses_credential(answer):
             return False
-        return self._local_answered or not self._local_asked
+        return self._cluster.local in self._answering or self._cluster.local not in self._asked
 
     def _pause_or_give_up(self) -> float:
         """The pause is a fifth of the call's age: a short fault costs little, and a long one is asked less often."""

@@ -70,7 +70,7 @@ class Tokens:
         damaged = InvalidError("the session is damaged; pass just what export_session returned")
         try:
             rows = _json.decode(base64.b64decode(exported + "=" * (-len(exported) % 4), b"-_", validate=True))
-        except (TypeError, ValueError, RecursionError) as error:
+        except (TypeError, ValueError, HomeportError) as error:
             raise damaged from error
         if not isinstance(rows, list):
             raise damaged
