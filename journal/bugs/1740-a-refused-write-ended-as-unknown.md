@@ -8,6 +8,8 @@
 
 **Fix.** A sweep also ends the calls that the next one would be too late for.
 
+**What remains.** A fenced node holds each attempt for half a second, so one is often under way at the deadline, and its outcome is then truly unknown. Giving up that much earlier would cost calls that the takeover was about to serve.
+
 **Test.** `TestAWaitingCallEndsWithItsRefusalBeforeItsDeadline` in `client`.
 
 **Found by** the scenarios of `test/clients`, on their first run.

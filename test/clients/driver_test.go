@@ -39,6 +39,7 @@ type order struct {
 	Value          any    `json:"value"`
 	IdempotencyKey string `json:"idempotency_key"`
 	Durability     string `json:"durability"`
+	Latest         bool   `json:"latest"`
 	TimeoutMs      int64  `json:"timeout_ms"`
 }
 
@@ -175,16 +176,18 @@ func (as apps) failUnsure(o order, code string) {
 	as.must(as.tryForError(o, code, true))
 }
 
-// giveUp demands that a call which is refused at each attempt ends with that refusal. A slow machine can let the
-// deadline pass during an attempt, and `unavailable` or an unknown outcome is then right. So only that is tried again.
+// giveUp demands that a call which is refused at each attempt ends with that refusal. A node may hold an attempt
+// for half a second before it refuses it. If the deadline passes meanwhile, `unavailable` or an unknown outcome is
+// right. So only that is tried again, with a deadline that falls at another point between two attempts.
 func (as apps) giveUp(o order, code string, unknown bool) {
 	as[0].t.Helper()
-	o.TimeoutMs = 2000
 	var each sync.WaitGroup
 	for _, a := range as {
 		each.Go(func() {
-			for began := time.Now(); ; {
-				got := a.do(o)
+			call := o
+			began := time.Now()
+			for call.TimeoutMs = 1000; ; call.TimeoutMs += 70 {
+				got := a.do(call)
 				if got.Code == code && got.OutcomeUnknown == unknown {
 					return
 				}

@@ -58,6 +58,8 @@ func TestInACutClientsGoAroundOrSayWhatTheyKnow(t *testing.T) {
 	once.IdempotencyKey = "once"
 	east.receive(once, "1")
 	west.receive(get("count"), `{"n": 0}`)
+	latest := order{Do: "get", Key: "count", Latest: true}
+	west.giveUp(latest, "owner_unreachable", false)
 	west.giveUp(add("count"), "owner_unreachable", false)
 
 	// The write was made, but cannot be had in both regions.
@@ -77,6 +79,7 @@ func TestAClientReachesTheOwnerThatItsRegionCannot(t *testing.T) {
 	east.receive(add("count"), "1")
 	east.receive(get("count"), `{"n": 1}`)
 	east.receive(order{Do: "records"}, `{"count": {"n": 1}}`)
+	launch(t, languages, c.LayoutPath()).receive(order{Do: "get", Key: "count", Latest: true}, `{"n": 1}`)
 }
 
 func TestAWriteThatAFrozenRegionHoldsIsMadeOnce(t *testing.T) {

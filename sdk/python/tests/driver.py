@@ -42,7 +42,7 @@ class Driver:
                     return None
                 return (await settled(db.add(tenant, key, "/n", 1, timeout=timeout, **options))).results[0]["value"]
             case "get":
-                return (await settled(db.get(tenant, key, timeout=timeout))).value
+                return (await settled(db.get(tenant, key, latest=order["latest"], timeout=timeout))).value
             case "records":
                 return {record.key: record.value async for record in each(db.records(tenant, timeout=timeout))}
             case "replay":

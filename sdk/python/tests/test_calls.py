@@ -41,7 +41,7 @@ def test_a_commit_is_made_once_and_says_what_failed(db: Client, tenant: str) -> 
     with pytest.raises(homeport.PreconditionFailedError) as refused:
         db.commit(tenant, [*order, {"check": "order", "if": {"/status": "open"}}])
     error = pickle.loads(pickle.dumps(refused.value))
-    assert [op["key"] for op in error.failed] == ["stock", "order"]
+    assert [(op["key"], op["reason"]) for op in error.failed] == [("stock", "min"), ("order", "etag")]
     assert not error.outcome_unknown
 
 
@@ -70,6 +70,15 @@ def test_no_guard_is_dropped(db: Client, tenant: str, options: dict[str, Any], e
     with pytest.raises(error):
         db.merge(tenant, "k", {"n": 2}, **options)
     assert db.get(tenant, "k").value == {"n": 1}
+
+
+@pytest.mark.parametrize("key", ["a/b", "/", "../x", "a b+c&d=e", "50%2F?x#y", "é🦪", " ", "a\\b;c", "true"])
+def test_a_key_stays_text(db: Client, tenant: str, key: str) -> None:
+    db.put(tenant, key, 1)
+    db.commit(tenant, [{"put": key + "!", "value": 2}, {"put": "z", "value": 3}])
+    assert [db.get(tenant, k).value for k in (key, key + "!")] == [1, 2]
+    assert [record.key for record in db.records(tenant, prefix=key)] == [key, key + "!"]
+    assert [record.key for record in db.records(tenant, start=key, end=key + "!")] == [key]
 
 
 @pytest.mark.parametrize("key", ["", ".", "..", "a\n", "\ud800", "k" * 257, "k" * 20_000])
@@ -117,6 +126,29 @@ def test_a_list_follows_its_pages_and_shows_writes_made_meanwhile(cluster: Local
     page = db.page(tenant, start="k0010", end="k0013", reverse=True, limit=2)
     rest = db.page(tenant, start="k0010", end="k0013", reverse=True, cursor=page.next)
     assert [record.key for record in page.items + rest.items] == ["k0012", "k0011", "k0010"]
+
+
+def test_a_snapshot_shows_no_write_made_meanwhile(db: Client, tenant: str) -> None:
+    for letter in "ab":
+        db.commit(tenant, [{"put": f"{letter}{i}", "value": 0} for i in range(600)])
+    records = db.records(tenant, snapshot=True)
+    page = db.page(tenant, snapshot=True, limit=1000)
+    next(records)
+    db.put(tenant, "z", 0)
+    assert len(list(records)) == 1199
+    assert len(db.page(tenant, snapshot=True, limit=1000, cursor=page.next).items) == 200
+
+
+def test_the_latest_write_is_read_without_a_token(cluster: LocalCluster, db: Client, tenant: str) -> None:
+    west = cluster.client(region="west")
+    for n in range(1, 21, 4):
+        db.commit(tenant, [{"put": "k", "value": {}}, {"next": "no", "into": "k", "path": "/no"}])
+        assert west.get(tenant, "k", latest=True).value == {"no": n}
+        db.put(tenant, "k", db.next(tenant, "no"))
+        assert [r and r.value for r in west.get_many(tenant, ["k"], latest=True)] == [n + 1]
+        db.put(tenant, "k", db.next(tenant, "no"))
+        assert [r.value for r in west.records(tenant, latest=True)] == [n + 2]
+        assert db.next(tenant, "no") == n + 3
 
 
 def test_the_feed_goes_on_from_a_cursor(db: Client, tenant: str) -> None:

@@ -124,6 +124,12 @@ export class Client {
     return this.#commit(tenant, [guarded({ delete: key }, options)], options);
   }
 
+  /** Takes the next number of a sequence. To number a record as it is written, put a `next` in its commit. */
+  async next(tenant: string, sequence: string, options: o.WriteOptions = {}): Promise<number> {
+    checkOptions(options, o.writeOptions);
+    return Number((await this.#commit(tenant, [{ next: sequence }], options)).results[0]?.value);
+  }
+
   /** Applies all the operations or none. */
   async commit(tenant: string, ops: readonly api.Op[], options: o.CommitOptions = {}): Promise<Saved> {
     checkOptions(options, o.commitOptions);
@@ -134,9 +140,9 @@ export class Client {
   // Reads.
 
   /** Returns a record, or throws NotFoundError. */
-  async get<T = unknown>(tenant: string, key: string, options: o.ReadOptions = {}): Promise<StoredRecord<T>> {
-    checkOptions(options, o.readOptions);
-    const request = this.#request("GET", recordPath(tenant, key), options);
+  async get<T = unknown>(tenant: string, key: string, options: o.GetOptions = {}): Promise<StoredRecord<T>> {
+    checkOptions(options, o.getOptions);
+    const request = this.#request("GET", recordPath(tenant, key) + query({ latest: options.latest }), options);
     const answer = await this.#read(tenant, request, options);
     const { etag = "", "homeport-token": token = "" } = answer.reply.headers;
     return { key, value: body(answer), etag, token, unconfirmed: answer.unconfirmed };
@@ -146,39 +152,25 @@ export class Client {
   async getMany<T = unknown>(
     tenant: string,
     keys: readonly string[],
-    options: o.ReadOptions = {},
+    options: o.GetOptions = {},
   ): Promise<(StoredRecord<T> | undefined)[]> {
-    checkOptions(options, o.readOptions);
-    const request = this.#request("POST", `${tenantPath(tenant)}/reads`, options, { keys });
-    const answer = await this.#read(tenant, request, options);
+    checkOptions(options, o.getOptions);
+    const path = `${tenantPath(tenant)}/reads${query({ latest: options.latest })}`;
+    const answer = await this.#read(tenant, this.#request("POST", path, options, { keys }), options);
     const { items, token } = body<api.GetManyResponse>(answer);
     return items.map((item) => (item.absent ? undefined : record(item, token, answer)));
   }
 
-  /** Returns one page of records in key order. Pass the same range with each cursor. */
-  async page<T = unknown>(tenant: string, options: o.PageOptions = {}): Promise<Page<T>> {
-    checkOptions(options, o.pageOptions);
-    return pageOf(await this.#read(tenant, this.#listRequest(tenant, options), options));
+  /** Returns one page of records in key order. Pass the same options with each cursor. */
+  async page<T = unknown>(tenant: string, options: o.RangeOptions & o.PageOptions = {}): Promise<Page<T>> {
+    checkOptions(options, [...o.rangeOptions, ...o.pageOptions]);
+    return this.#onePage(keyRange(tenant, options), options);
   }
 
-  /** Yields records in key order. Each page shows no less than the one before, but they are not one snapshot. */
-  async *records<T = unknown>(tenant: string, options: o.RangeOptions = {}): AsyncGenerator<StoredRecord<T>, void> {
+  /** Yields records in key order. Each page shows no less than the one before; with `snapshot`, just the same. */
+  records<T = unknown>(tenant: string, options: o.RangeOptions = {}): AsyncGenerator<StoredRecord<T>, void> {
     checkOptions(options, o.rangeOptions);
-    let shown = this.#tokens.of(tenant);
-    let page = await this.page<T>(tenant, { ...options, limit: pageItems });
-    yield* page.items;
-    while (page.next !== null) {
-      const request = this.#listRequest(tenant, { ...options, limit: pageItems, cursor: page.next });
-      const written = this.#tokens.of(tenant);
-      const floor = { epoch: page.epoch, seq: page.seq, span: "", token: page.token };
-      const answer =
-        written === shown
-          ? await this.#cluster.call(withToken(request, page.token, request.timeoutMs))
-          : await readAfter(this.#cluster, this.#tokens, tenant, request, floor);
-      shown = written;
-      page = pageOf(accepted(answer, options));
-      yield* page.items;
-    }
+    return this.#allPages(keyRange(tenant, options), options);
   }
 
   // The ledger.
@@ -316,11 +308,50 @@ export class Client {
     return body(accepted(await this.#cluster.call(request), options));
   }
 
-  #listRequest(tenant: string, options: o.PageOptions): Request {
-    const { prefix, start, end, reverse, limit, cursor } = options;
-    const path = `${tenantPath(tenant)}/records${query({ prefix, start, end, reverse, limit, cursor })}`;
-    return this.#request("GET", path, options);
+  #listRequest({ path, bounds }: Listing, options: o.ListOptions & o.PageOptions): Request {
+    const { reverse, latest, snapshot, limit, cursor } = options;
+    return this.#request("GET", path + query({ ...bounds, reverse, latest, snapshot, limit, cursor }), options);
   }
+
+  async #onePage<T>(listing: Listing, options: o.ListOptions & o.PageOptions): Promise<Page<T>> {
+    const request = this.#listRequest(listing, options);
+    // A snapshot is as of its first page, whatever the session has written since.
+    if (options.snapshot && options.cursor) return pageOf(accepted(await this.#cluster.call(request), options));
+    return pageOf(await this.#read(listing.tenant, request, options));
+  }
+
+  async *#allPages<T>(listing: Listing, options: o.ListOptions): AsyncGenerator<StoredRecord<T>, void> {
+    let shown = this.#tokens.of(listing.tenant);
+    let page = await this.#onePage<T>(listing, { ...options, limit: pageItems });
+    yield* page.items;
+    while (page.next !== null) {
+      const request = this.#listRequest(listing, { ...options, limit: pageItems, cursor: page.next });
+      const written = this.#tokens.of(listing.tenant);
+      let answer: Answer;
+      if (options.snapshot) {
+        answer = await this.#cluster.call(request);
+      } else if (written === shown) {
+        answer = await this.#cluster.call(withToken(request, page.token, request.timeoutMs));
+      } else {
+        const floor = { epoch: page.epoch, seq: page.seq, span: "", token: page.token };
+        answer = await readAfter(this.#cluster, this.#tokens, listing.tenant, request, floor);
+      }
+      shown = written;
+      page = pageOf(accepted(answer, options));
+      yield* page.items;
+    }
+  }
+}
+
+/** Which of a tenant's records a list is of. */
+interface Listing {
+  tenant: string;
+  path: string;
+  bounds: Parameters;
+}
+
+function keyRange(tenant: string, { prefix, start, end }: o.RangeOptions): Listing {
+  return { tenant, path: `${tenantPath(tenant)}/records`, bounds: { prefix, start, end } };
 }
 
 function tenantPath(name: string): string {

@@ -22,23 +22,35 @@ export interface ReadOptions extends ViewOptions {
 }
 export const readOptions = [...viewOptions, "after"];
 
-export interface RangeOptions extends ReadOptions {
+export interface GetOptions extends ReadOptions {
+  /** Show every write that anybody had acknowledged before the read began. It fails if the owner cannot be asked. */
+  latest?: boolean | undefined;
+}
+export const getOptions = [...readOptions, "latest"];
+
+export interface ListOptions extends GetOptions {
+  reverse?: boolean | undefined;
+  /** All pages are as of one write. A pause of 30 s between two may throw TrimmedError; then begin again. */
+  snapshot?: boolean | undefined;
+}
+const listOptions = [...getOptions, "reverse", "snapshot"];
+
+export interface RangeOptions extends ListOptions {
   prefix?: string | undefined;
   /** Only this key and greater ones. */
   start?: string | undefined;
   /** Only keys less than this. */
   end?: string | undefined;
-  reverse?: boolean | undefined;
 }
-export const rangeOptions = [...readOptions, "prefix", "start", "end", "reverse"];
+export const rangeOptions = [...listOptions, "prefix", "start", "end"];
 
-export interface PageOptions extends RangeOptions {
+export interface PageOptions {
   /** The most records in the page: 100 by default, and up to 1,000. */
   limit?: number | undefined;
   /** The `next` of the page before. */
   cursor?: string | undefined;
 }
-export const pageOptions = [...rangeOptions, "limit", "cursor"];
+export const pageOptions = ["limit", "cursor"];
 
 export interface TenantsOptions extends ViewOptions {
   owner?: Region | undefined;
@@ -62,7 +74,7 @@ export interface WriteOptions extends KeyedOptions {
   /** Write only while the tenant has this epoch. */
   epoch?: number | bigint;
 }
-const writeOptions = [...keyedOptions, "durability", "epoch"];
+export const writeOptions = [...keyedOptions, "durability", "epoch"];
 
 export interface CommitOptions extends WriteOptions {
   /** Items of the ledger that this commit closes. */

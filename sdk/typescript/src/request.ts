@@ -60,8 +60,9 @@ export function checkOptions(options: object, allowed: readonly string[]): void 
 }
 
 /** Refuses an operation with an undefined member or condition, which JSON would leave out. */
-export function checkOp(op: { if?: object }): void {
-  for (const [name, value] of [...Object.entries(op ?? {}), ...Object.entries(op?.if ?? {})]) {
+export function checkOp(op: object): void {
+  const { if: conditions }: { if?: object } = op ?? {};
+  for (const [name, value] of [...Object.entries(op ?? {}), ...Object.entries(conditions ?? {})]) {
     if (value === undefined) throw new InvalidError(`${name} is undefined; give it a value or leave it out`);
   }
 }

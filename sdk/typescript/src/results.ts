@@ -10,7 +10,7 @@ export interface Saved {
   etag: string;
   epoch: number | bigint;
   seq: number;
-  /** One for each operation. That of an add is `{ value: SUM }`. */
+  /** One for each operation. That of an add or a next is `{ value: NUMBER }`. */
   results: api.OpResult[];
 }
 

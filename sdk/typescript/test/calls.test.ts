@@ -23,6 +23,10 @@ async function all<T>(items: AsyncIterable<T>): Promise<T[]> {
   return list;
 }
 
+async function keysOf(records: AsyncIterable<homeport.StoredRecord>): Promise<string[]> {
+  return (await all(records)).map((record) => record.key);
+}
+
 test("a record is saved, changed and deleted", async () => {
   const tenant = await newTenant();
   const { etag, token } = await db.put(tenant, "order-1", { crates: 12, note: "café 🦪" });
@@ -52,7 +56,7 @@ test("a commit is made once, and says what failed", async () => {
   assert.deepEqual(await db.commit(tenant, order, { idempotencyKey: "panier n° 1 🦪" }), first);
   const error = await db.commit(tenant, [...order, { check: "order", if: { "/status": "open" } }]).catch((e) => e);
   assert.ok(error instanceof PreconditionFailedError);
-  assert.equal(error.failed.map((op) => op.key).join(), "stock,order");
+  assert.equal(error.failed.map((op) => `${op.key} ${op.reason}`).join(), "stock min,order etag");
   assert.equal(error.outcomeUnknown, false);
 });
 
@@ -82,6 +86,20 @@ test("no guard is dropped", async () => {
   // @ts-expect-error The types refuse it too.
   await assert.rejects(db.commit(tenant, [{ put: "k", value: 2, if_match: undefined }]), InvalidError);
   assert.deepEqual((await db.get(tenant, "k")).value, { n: 1 });
+});
+
+test("a key stays text", async () => {
+  for (const key of ["a/b", "/", "../x", "a b+c&d=e", "50%2F?x#y", "é🦪", " ", "a\\b;c", "true"]) {
+    const tenant = await newTenant();
+    await db.put(tenant, key, 1);
+    await db.commit(tenant, [
+      { put: `${key}!`, value: 2 },
+      { put: "z", value: 3 },
+    ]);
+    assert.deepEqual([(await db.get(tenant, key)).value, (await db.get(tenant, `${key}!`)).value], [1, 2]);
+    assert.deepEqual(await keysOf(db.records(tenant, { prefix: key })), [key, `${key}!`]);
+    assert.deepEqual(await keysOf(db.records(tenant, { start: key, end: `${key}!` })), [key]);
+  }
 });
 
 test("bad keys and documents are refused", async () => {
@@ -128,6 +146,36 @@ test("a list follows its pages, and shows writes made meanwhile", async () => {
   const page = await west.page(tenant, { ...range, limit: 2 });
   const rest = await west.page(tenant, { ...range, cursor: page.next ?? "" });
   assert.equal([...page.items, ...rest.items].map((record) => record.key).join(), "k0012,k0011,k0010");
+});
+
+test("a snapshot shows no write made meanwhile", async () => {
+  const tenant = await newTenant();
+  for (const letter of "ab") {
+    const ops = Array.from({ length: 600 }, (_, i) => ({ put: letter + i, value: 0 }));
+    await db.commit(tenant, ops);
+  }
+  const records = db.records(tenant, { snapshot: true });
+  const page = await db.page(tenant, { snapshot: true, limit: 1000 });
+  await records.next();
+  await db.put(tenant, "z", 0);
+  assert.equal((await all(records)).length, 1199);
+  assert.equal((await db.page(tenant, { snapshot: true, limit: 1000, cursor: page.next ?? "" })).items.length, 200);
+});
+
+test("the latest write is read without a token", async () => {
+  const tenant = await newTenant();
+  const west = cluster.client({ region: "west" });
+  for (let n = 1; n < 16; n += 3) {
+    await db.commit(tenant, [
+      { put: "k", value: {} },
+      { next: "no", into: "k", path: "/no" },
+    ]);
+    assert.deepEqual((await west.get(tenant, "k", { latest: true })).value, { no: n });
+    await db.put(tenant, "k", await db.next(tenant, "no"));
+    assert.equal((await west.getMany(tenant, ["k"], { latest: true }))[0]?.value, n + 1);
+    await db.put(tenant, "k", await db.next(tenant, "no"));
+    assert.equal((await all(west.records(tenant, { latest: true })))[0]?.value, n + 2);
+  }
 });
 
 test("the feed goes on from a cursor, until it is aborted", async () => {

@@ -10,6 +10,7 @@ interface Order {
   value: unknown;
   idempotency_key: string;
   durability: "safe" | "both" | "";
+  latest: boolean;
   timeout_ms: number;
 }
 
@@ -45,7 +46,7 @@ async function obey({ tenant, key, value, timeout_ms: timeoutMs, ...order }: Ord
     case "add":
       return (await db.add(tenant, key, "/n", 1, options)).results[0]?.value;
     case "get":
-      return (await db.get(tenant, key, { timeoutMs })).value;
+      return (await db.get(tenant, key, { latest: order.latest, timeoutMs })).value;
     case "records": {
       const all = new Map<string, unknown>();
       for await (const record of db.records(tenant, { timeoutMs })) all.set(record.key, record.value);

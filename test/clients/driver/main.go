@@ -22,7 +22,8 @@ type order struct {
 	Do, Tenant, Key, Durability string
 	Value                       json.RawMessage
 	IdempotencyKey              string `json:"idempotency_key"`
-	TimeoutMs                   int    `json:"timeout_ms"`
+	Latest                      bool
+	TimeoutMs                   int `json:"timeout_ms"`
 }
 
 type records = map[string]json.RawMessage
@@ -110,7 +111,11 @@ func (d *driver) obey(o order) (any, error) {
 		}
 		return saved.Results[0].GetValue(), nil
 	case "get":
-		read, err := d.Get(ctx, o.Tenant, o.Key)
+		var options []client.ReadOption
+		if o.Latest {
+			options = append(options, client.Latest())
+		}
+		read, err := d.Get(ctx, o.Tenant, o.Key, options...)
 		if refusal, _ := errors.AsType[*pb.Error](err); read.GetUnconfirmed() || refusal.GetUnconfirmed() {
 			return nil, client.ErrUnconfirmed
 		}

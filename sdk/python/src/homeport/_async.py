@@ -66,6 +66,7 @@ class AsyncClient(BaseClient):
     merge = _method(Calls.merge)
     add = _method(Calls.add)
     delete = _method(Calls.delete)
+    next = _method(Calls.next)
     commit = _method(Calls.commit)
     get = _method(Calls.get)
     get_many = _method(Calls.get_many)

@@ -3,12 +3,13 @@
 import secrets
 import time
 from collections.abc import Iterable, Mapping, Sequence
-from typing import Any, Literal, Unpack, cast
+from typing import Any, Literal, NamedTuple, Unpack, cast
 
 from . import _json, api
 from ._options import (
     AddOptions,
     CallOptions,
+    GetOptions,
     KeyedOptions,
     RangeOptions,
     ReadOptions,
@@ -31,6 +32,14 @@ _FEED_WAIT = 5  # seconds
 _POLL_PAUSE = 0.25
 
 Options = Mapping[str, Any]
+
+
+class _Listing(NamedTuple):
+    """Which of a tenant's records a list is of."""
+
+    tenant: str
+    path: str
+    bounds: dict[str, str | None]
 
 
 class Calls:
@@ -93,6 +102,12 @@ class Calls:
         check(options, RecordOptions)
         return self._commit_one(tenant, {"delete": key}, options)
 
+    def next(self, tenant: str, sequence: str, **options: Unpack[WriteOptions]) -> Plan[int]:
+        """Take the next number of a sequence. To number a record as it is written, put a `next` in its commit."""
+        check(options, WriteOptions)
+        saved = yield from self._commit_one(tenant, {"next": sequence}, options)
+        return saved.results[0]["value"]
+
     def commit(
         self,
         tenant: str,
@@ -110,49 +125,35 @@ class Calls:
 
     # Reads.
 
-    def get(self, tenant: str, key: str, **options: Unpack[ReadOptions]) -> Plan[Record]:
+    def get(self, tenant: str, key: str, **options: Unpack[GetOptions]) -> Plan[Record]:
         """Return a record, or raise NotFoundError."""
-        check(options, ReadOptions)
-        request = self._request("GET", _record_path(tenant, key), options)
+        check(options, GetOptions)
+        request = self._request("GET", _record_path(tenant, key) + query({"latest": options.get("latest")}), options)
         answer = yield from self._read(tenant, request, options)
         headers = answer.reply.headers
         return Record(key, self._body(answer), headers["etag"], headers["homeport-token"], answer.unconfirmed)
 
-    def get_many(self, tenant: str, keys: Iterable[str], **options: Unpack[ReadOptions]) -> Plan[list[Record | None]]:
+    def get_many(self, tenant: str, keys: Iterable[str], **options: Unpack[GetOptions]) -> Plan[list[Record | None]]:
         """Return up to 1,000 records in the order asked, all as of one write. One that does not exist is None."""
-        check(options, ReadOptions)
+        check(options, GetOptions)
         if isinstance(keys, str):
             raise InvalidError("keys is one string; give a list of them")
-        request = self._request("POST", _tenant_path(tenant) + "/reads", options, {"keys": list(keys)})
-        answer = yield from self._read(tenant, request, options)
+        path = _tenant_path(tenant) + "/reads" + query({"latest": options.get("latest")})
+        answer = yield from self._read(tenant, self._request("POST", path, options, {"keys": list(keys)}), options)
         read: api.GetManyResponse = self._body(answer)
         return [None if item.get("absent") else _record(item, read["token"], answer) for item in read["items"]]
 
     def page(
         self, tenant: str, *, limit: int = 100, cursor: str | None = None, **options: Unpack[RangeOptions]
     ) -> Plan[Page]:
-        """Return one page of records in key order. Pass the same range with each cursor."""
+        """Return one page of records in key order. Pass the same options with each cursor."""
         check(options, RangeOptions)
-        request = self._list_request(tenant, limit, cursor, options)
-        return self._page((yield from self._read(tenant, request, options)))
+        return self._one_page(_key_range(tenant, options), limit, cursor, options)
 
     def records(self, tenant: str, **options: Unpack[RangeOptions]) -> Stream[Record]:
-        """Yield records in key order. Each page shows no less than the one before, but they are not one snapshot."""
+        """Yield records in key order. Each page shows no less than the one before; with `snapshot`, just the same."""
         check(options, RangeOptions)
-        shown = self.tokens.of(tenant)
-        page = yield from self.page(tenant, limit=_PAGE_ITEMS, **options)
-        yield Emit(page.items)
-        while page.next is not None:
-            request = self._list_request(tenant, _PAGE_ITEMS, page.next, options)
-            written = self.tokens.of(tenant)
-            if written == shown:
-                answer = yield from self.cluster.call(with_token(request, page.token, request.timeout))
-            else:
-                floor = Write(page.epoch, page.seq, "", page.token)
-                answer = yield from read_after(self.cluster, self.tokens, tenant, request, floor)
-            shown = written
-            page = self._page(_accepted(answer, options))
-            yield Emit(page.items)
+        return self._all_pages(_key_range(tenant, options), options)
 
     # The ledger.
 
@@ -308,10 +309,34 @@ class Calls:
         request = self._request("GET", path + query({**parameters, "limit": _PAGE_ITEMS}), options)
         return self._body(_accepted((yield from self.cluster.call(request)), options))
 
-    def _list_request(self, tenant: str, limit: int, cursor: str | None, options: Options) -> Request:
-        parameters = {name: options.get(name) for name in ("prefix", "start", "end", "reverse")}
-        path = _tenant_path(tenant) + "/records" + query({**parameters, "limit": limit, "cursor": cursor})
-        return self._request("GET", path, options)
+    def _list_request(self, listing: _Listing, limit: int, cursor: str | None, options: Options) -> Request:
+        flags = {name: options.get(name) for name in ("reverse", "latest", "snapshot")}
+        parameters = {**listing.bounds, **flags, "limit": limit, "cursor": cursor}
+        return self._request("GET", listing.path + query(parameters), options)
+
+    def _one_page(self, listing: _Listing, limit: int, cursor: str | None, options: Options) -> Plan[Page]:
+        request = self._list_request(listing, limit, cursor, options)
+        if cursor and options.get("snapshot"):  # It is as of the first page, whatever the session has written since.
+            return self._page(_accepted((yield from self.cluster.call(request)), options))
+        return self._page((yield from self._read(listing.tenant, request, options)))
+
+    def _all_pages(self, listing: _Listing, options: Options) -> Stream[Record]:
+        shown = self.tokens.of(listing.tenant)
+        page = yield from self._one_page(listing, _PAGE_ITEMS, None, options)
+        yield Emit(page.items)
+        while page.next is not None:
+            request = self._list_request(listing, _PAGE_ITEMS, page.next, options)
+            written = self.tokens.of(listing.tenant)
+            if options.get("snapshot"):
+                answer = yield from self.cluster.call(request)
+            elif written == shown:
+                answer = yield from self.cluster.call(with_token(request, page.token, request.timeout))
+            else:
+                floor = Write(page.epoch, page.seq, "", page.token)
+                answer = yield from read_after(self.cluster, self.tokens, listing.tenant, request, floor)
+            shown = written
+            page = self._page(_accepted(answer, options))
+            yield Emit(page.items)
 
     def _page(self, answer: Answer) -> Page:
         page: api.ListResponse = self._body(answer)
@@ -331,6 +356,11 @@ def _tenant_path(name: str) -> str:
 
 def _record_path(tenant: str, key: str) -> str:
     return f"{_tenant_path(tenant)}/records/{segment('a key', key)}"
+
+
+def _key_range(tenant: str, options: Options) -> _Listing:
+    bounds = {name: options.get(name) for name in ("prefix", "start", "end")}
+    return _Listing(tenant, _tenant_path(tenant) + "/records", bounds)
 
 
 def _record(item: api.Record, token: str, answer: Answer) -> Record:

@@ -23,13 +23,23 @@ class ReadOptions(ViewOptions, total=False):
     """Show at least this token's write, in place of the session's own."""
 
 
-class RangeOptions(ReadOptions, total=False):
+class GetOptions(ReadOptions, total=False):
+    latest: bool
+    """Show every write that anybody had acknowledged before the read began. It fails if the owner cannot be asked."""
+
+
+class ListOptions(GetOptions, total=False):
+    reverse: bool
+    snapshot: bool
+    """All pages are as of one write. A pause of 30 s between two may raise TrimmedError; then begin again."""
+
+
+class RangeOptions(ListOptions, total=False):
     prefix: str | None
     start: str | None
     """Only this key and greater ones."""
     end: str | None
     """Only keys less than this."""
-    reverse: bool
 
 
 class KeyedOptions(CallOptions, total=False):

@@ -17,7 +17,7 @@ class Saved:
     epoch: int
     seq: int
     results: list[api.OpResult]
-    """One for each operation. That of an add is `{"value": SUM}`."""
+    """One for each operation. That of an add or a next is `{"value": NUMBER}`."""
 
 
 @dataclass(slots=True)

@@ -58,6 +58,7 @@ class Client(BaseClient):
     merge = _method(Calls.merge)
     add = _method(Calls.add)
     delete = _method(Calls.delete)
+    next = _method(Calls.next)
     commit = _method(Calls.commit)
     get = _method(Calls.get)
     get_many = _method(Calls.get_many)
