@@ -450,7 +450,7 @@ export interface components {
              * @description At most 256 bytes of UTF-8, with no control character.
              * @example order-1
              */
-            into: string;
+            into?: string;
             /**
              * @description At most 256 bytes of UTF-8, with no control character.
              * @example order-no
@@ -462,18 +462,7 @@ export interface components {
              */
             readonly number?: number;
             /** @description A JSON Pointer (RFC 6901) to the member that is set to the number. */
-            path: string;
-        } | {
-            /**
-             * @description At most 256 bytes of UTF-8, with no control character.
-             * @example order-no
-             */
-            next: string;
-            /**
-             * Format: int64
-             * @description Only in the ledger: the number that the write was given, which its replay keeps.
-             */
-            readonly number?: number;
+            path?: string;
         };
         OpResult: {
             /** Format: int64 */

@@ -85,6 +85,12 @@ func (op) TransformSchema(_ huma.Registry, s *huma.Schema) *huma.Schema {
 	}
 	number := integer("Only in the ledger: the number that the write was given, which its replay keeps.")
 	number.ReadOnly = true
+	// One form, since a type checker takes a form that has more members for a kind of the one that has fewer.
+	next := form("NextOp", members{"next": keySchema("order-no")},
+		members{"into": keySchema("order-1"), "path": member, "number": number})
+	next.DependentRequired = map[string][]string{
+		"into": {"path"}, "path": {"into"}, "if": {"into"}, "if_match": {"into"}, "if_none_match": {"into"},
+	}
 	return &huma.Schema{OneOf: []*huma.Schema{
 		form("PutOp", members{"put": keySchema("order-1"), "value": documentSchema()}, nil),
 		form("DeleteOp", members{"delete": keySchema("cart-1")}, nil),
@@ -93,12 +99,7 @@ func (op) TransformSchema(_ huma.Registry, s *huma.Schema) *huma.Schema {
 		form("MergeOp",
 			members{"merge": keySchema("order-1"), "value": {Description: "A JSON Merge Patch (RFC 7396)."}}, nil),
 		form("CheckOp", members{"check": keySchema("buyer-1")}, nil),
-		form("NextIntoOp",
-			members{"next": keySchema("order-no"), "into": keySchema("order-1"), "path": member}, members{"number": number}),
-		{
-			Title: "NextOp", Type: "object", Properties: members{"next": keySchema("order-no"), "number": number},
-			Required: []string{"next"}, AdditionalProperties: false,
-		},
+		next,
 	}}
 }
 

@@ -271,32 +271,21 @@ CheckOp = TypedDict(
 )
 
 
-NextIntoOp = TypedDict(
-    "NextIntoOp",
+NextOp = TypedDict(
+    "NextOp",
     {
         "if": NotRequired[dict[str, Any]],
         "if_match": NotRequired[str],
         "if_none_match": NotRequired[Literal["*"]],
-        "into": str,
+        "into": NotRequired[str],
         "next": str,
         "number": NotRequired[int],
-        "path": str,
+        "path": NotRequired[str],
     },
 )
 
 
-class NextOp(TypedDict):
-    next: str
-    """
-    At most 256 bytes of UTF-8, with no control character.
-    """
-    number: NotRequired[int]
-    """
-    Only in the ledger: the number that the write was given, which its replay keeps.
-    """
-
-
-Op: TypeAlias = PutOp | DeleteOp | AddOp | MergeOp | CheckOp | NextIntoOp | NextOp
+Op: TypeAlias = PutOp | DeleteOp | AddOp | MergeOp | CheckOp | NextOp
 
 
 class OpResult(TypedDict):
