@@ -161,6 +161,15 @@ def test_the_feed_goes_on_from_a_cursor(db: Client, tenant: str) -> None:
         next(db.changes("no cursor"))
 
 
+def test_the_feed_can_start_now(db: Client, tenant: str) -> None:
+    db.put(tenant, "earlier", 1, durability="both")
+    pages = db.changes(tenant=tenant, from_now=True, gap="fail")
+    assert next(pages)["items"] == []
+    saved = db.put(tenant, "later", 1)
+    change = next(item for page in pages for item in page["items"])
+    assert (change["token"], change["by"]) == (saved.token, "bootstrap")
+
+
 def test_a_session_carries_only_its_own_writes(cluster: LocalCluster, db: Client, tenant: str) -> None:
     west = cluster.client(region="west")
     cookie = None

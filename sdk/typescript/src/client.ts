@@ -223,11 +223,13 @@ export class Client {
    */
   async *changes(options: o.ChangesOptions = {}): AsyncGenerator<api.ChangesResponse, void> {
     checkOptions(options, o.changesOptions);
-    const { tenant, follow = true, signal } = options;
+    const { tenant, follow = true, gap, signal } = options;
     const waitMs = follow ? feedWaitMs : 0;
-    const fixed = { tenant, partition: options.partition?.join("/"), wait: follow && `${waitMs}ms`, limit: pageItems };
+    const partition = options.partition?.join("/");
+    const fixed = { tenant, partition, gap, wait: follow && `${waitMs}ms`, limit: pageItems };
     for (let { cursor } = options; ;) {
-      const request = this.#request("GET", `/v1/changes${query({ ...fixed, cursor })}`, options);
+      const place = options.fromNow && !cursor ? { from: "now" } : { cursor };
+      const request = this.#request("GET", `/v1/changes${query({ ...fixed, ...place })}`, options);
       request.waitMs = waitMs;
       request.timeoutMs += waitMs;
       const answer = await this.#cluster.call(request).catch((error) => {

@@ -123,5 +123,9 @@ export interface ChangesOptions extends CallOptions {
   partition?: readonly [number, number] | undefined;
   /** If false, end at the first page that is `caught_up`, and throw in an outage. */
   follow?: boolean | undefined;
+  /** Without a cursor: the first page is empty, and only writes made after it follow. */
+  fromNow?: boolean | undefined;
+  /** `fail` throws TrimmedError in place of a reset for writes that the logs no longer have. */
+  gap?: "reset" | "fail" | undefined;
 }
-export const changesOptions = [...callOptions, "cursor", "tenant", "partition", "follow"];
+export const changesOptions = [...callOptions, "cursor", "tenant", "partition", "follow", "fromNow", "gap"];

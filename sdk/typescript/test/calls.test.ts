@@ -195,6 +195,19 @@ test("the feed goes on from a cursor, until it is aborted", async () => {
   await assert.rejects(db.changes({ cursor: "no cursor" }).next(), InvalidError);
 });
 
+test("the feed can start now", async () => {
+  const tenant = await newTenant();
+  await db.put(tenant, "earlier", 1, { durability: "both" });
+  const pages = db.changes({ tenant, fromNow: true, gap: "fail" });
+  assert.deepEqual((await pages.next()).value?.items, []);
+  const saved = await db.put(tenant, "later", 1);
+  for await (const { items } of pages) {
+    if (items.length === 0) continue;
+    assert.deepEqual([items[0]?.token, items[0]?.by], [saved.token, "bootstrap"]);
+    break;
+  }
+});
+
 test("a session carries only its own writes", async () => {
   const tenant = await newTenant();
   const west = cluster.client({ region: "west" });

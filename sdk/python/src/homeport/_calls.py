@@ -211,19 +211,25 @@ class Calls:
         tenant: str | None = None,
         partition: tuple[int, int] | None = None,
         follow: bool = True,
+        from_now: bool = False,
+        gap: Literal["reset", "fail"] | None = None,
         **options: Unpack[CallOptions],
     ) -> Stream[api.ChangesResponse]:
         """Yield the pages of the change feed. Apply a page's items in order, and store its `next` with their effects.
 
         It outlasts any outage. While no region that holds its lease answers, pages say `unconfirmed`. With
         `follow=False` it ends at the first page that is `caught_up`, and an outage raises an error.
+
+        With `from_now` and no cursor, the first page is empty, and only writes made after it follow. With `gap="fail"`
+        it raises TrimmedError in place of a reset for writes that the logs no longer have.
         """
         check(options, CallOptions)
         part = partition and f"{partition[0]}/{partition[1]}"
         wait = _FEED_WAIT if follow else 0
+        fixed = {"tenant": tenant, "partition": part, "gap": gap, "wait": wait or None, "limit": _PAGE_ITEMS}
         while True:
-            parameters = {"cursor": cursor, "tenant": tenant, "partition": part, "wait": wait or None}
-            request = self._request("GET", "/v1/changes" + query({**parameters, "limit": _PAGE_ITEMS}), options)
+            place = {"from": "now"} if from_now and not cursor else {"cursor": cursor}
+            request = self._request("GET", "/v1/changes" + query({**fixed, **place}), options)
             request.wait = wait
             request.timeout += wait
             try:

@@ -1,6 +1,8 @@
 """Puts a caller's text into URLs and headers, so that it stays text."""
 
 import re
+from collections.abc import Mapping
+from typing import Any
 from urllib.parse import quote
 
 from .errors import InvalidError, TooLargeError
@@ -35,7 +37,7 @@ def header(what: str, value: str) -> bytes:
     return encoded
 
 
-def query(parameters: dict[str, str | int | bool | None]) -> str:
+def query(parameters: Mapping[str, Any]) -> str:
     """Return the end of a URL. It leaves out parameters that are None or False."""
     pairs = []
     for name, value in parameters.items():
