@@ -38,6 +38,9 @@ const (
 	watchPeriod = time.Millisecond
 	// manyGoroutines is more than wait for a thread on a node that keeps up.
 	manyGoroutines = 16
+	// Up to mostGoroutines may wait for one, if their turns are so short that they would all be over within briefWait.
+	mostGoroutines = 128
+	briefWait      = time.Millisecond
 	lookPeriod     = 5 * time.Millisecond
 	// A turn may be inside gRPC or net/http, waiting for something that its caller controls. So unless it is Reading,
 	// it loses its slot after stuckTurn if threads are idle, and after longestTurn in any case. Its quota account is
@@ -60,6 +63,8 @@ type Gate struct {
 	started    time.Time
 	lookDue    atomic.Int64
 	wasCrowded atomic.Bool
+	// usualTurn is a moving average of how long turns take, in nanoseconds.
+	usualTurn atomic.Int64
 
 	mu sync.Mutex
 	// slots follows the processors: see watch.
@@ -237,10 +242,13 @@ func (t *Turn) abandon() {
 	t.End() // It may have been given a slot meanwhile.
 }
 
-// crowded reports whether many goroutines wait for a thread. It looks once in a lookPeriod at most.
+// crowded reports whether many goroutines wait for a thread, with much to do. To queue at the gate costs a short turn
+// more than its own work does. It looks once in a lookPeriod at most.
 func (g *Gate) crowded() bool {
 	if now, due := int64(g.now()), g.lookDue.Load(); now >= due && g.lookDue.CompareAndSwap(due, now+int64(lookPeriod)) {
-		g.wasCrowded.Store(busyGoroutines() > int(g.processors.Load())+manyGoroutines)
+		waiting := busyGoroutines() - int(g.processors.Load())
+		wait := time.Duration(int64(waiting) * g.usualTurn.Load() / int64(runtime.GOMAXPROCS(0)))
+		g.wasCrowded.Store(waiting > mostGoroutines || waiting > manyGoroutines && wait > briefWait)
 	}
 	return g.wasCrowded.Load()
 }
@@ -361,9 +369,17 @@ func (g *Gate) charge(t *Turn) {
 		return
 	}
 	g.usage.Charge(t.account, time.Duration(now-since))
+	g.noteTurn(now - since)
 	if t.kind == Stranger {
 		g.strangers.Charge(t.line(), time.Duration(now-since))
 	}
+}
+
+// noteTurn may lose a turn that ends at the same time as another.
+func (g *Gate) noteTurn(nanoseconds int64) {
+	const turnsAveraged = 64
+	usual := g.usualTurn.Load()
+	g.usualTurn.Store(usual + (nanoseconds-usual)/turnsAveraged)
 }
 
 func (g *Gate) seat(t *Turn) {
