@@ -734,7 +734,7 @@ var mutants = []mutant{
 	},
 	{
 		"confirm a read by the region's lease alone",
-		[]edit{{"frontdoor/router/read_at_once.go", " || !d.fence.covers(terms, d.fence.lease.Standing())", ""}},
+		[]edit{{"frontdoor/router/read_at_once.go", " || !d.fence.covers(terms, standing)", ""}},
 		catcher{"test/stories/takeovers", "TestAShardThatHasYetToRejoinMarksItsReadsThoughItsRegionHasALease"},
 	},
 	{

@@ -56,7 +56,8 @@ func (d *directRead) read(s *reads.Replica, request *pb.Request) *pb.Response {
 		return nil
 	}
 	if terms := s.Terms(); terms != d.judged {
-		d.judged, d.unconfirmed = terms, d.fence.Unconfirmed() || !d.fence.covers(terms, d.fence.lease.Standing())
+		standing := d.fence.lease.Standing()
+		d.judged, d.unconfirmed = terms, !d.fence.lease.Holds(standing.Term) || !d.fence.covers(terms, standing)
 	}
 	granted := d.fence.lease.Grant(s.ID, s.History()).Leased(d.now)
 	response, answer := s.ReadWith(d.reader, request)

@@ -1,6 +1,8 @@
 package reads
 
 import (
+	"slices"
+
 	"tidewell.dev/homeport/internal/core/shard/cache"
 	"tidewell.dev/homeport/internal/core/shard/keyspace"
 	"tidewell.dev/homeport/internal/core/storage"
@@ -63,7 +65,19 @@ func (reader *Reader) LookAhead(replicas []*Replica, requests []*pb.Request) {
 		tenant cache.TenantHint
 		record storage.Hint
 	}
-	r := &reader.r
+	var seen [RunLength]*Replica
+	distinct, r := seen[:0], &reader.r
+	for _, s := range replicas {
+		if s != nil && !slices.Contains(distinct, s) {
+			distinct = append(distinct, s)
+		}
+	}
+	wantViews := func(step int) {
+		for _, s := range distinct {
+			s.WantView(step)
+		}
+	}
+	wantViews(0)
 	for i, s := range replicas {
 		if s == nil {
 			continue
@@ -74,10 +88,12 @@ func (reader *Reader) LookAhead(replicas []*Replica, requests []*pb.Request) {
 			hints[i].record = s.Group.Store().WantBucket(r.key)
 		}
 	}
+	wantViews(1)
 	for i := range replicas {
 		hints[i].tenant.WantEntry()
 		hints[i].record.WantEntry()
 	}
+	wantViews(2)
 	for i := range replicas {
 		hints[i].tenant.WantRow()
 	}
