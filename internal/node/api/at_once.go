@@ -18,7 +18,8 @@ import (
 // Reads are admitted after all, and then take their turns as tasks (reads.go), whenever someone could be worse off:
 //
 //   - while other reads wait at the gate, memory is short, reads wait for the disk, or the stream's answers pile up;
-//   - once the turn has had its time, or a read has turned out slow or bulky.
+//   - once a read has turned out slow or bulky;
+//   - once the turn has had its time, if the stream's next message is waiting.
 //
 // A read that is refused, or that the replica here cannot answer yet, is also admitted. So no refusal is made here.
 
@@ -37,7 +38,9 @@ const (
 	// mostReadBytes bounds a read that is tried at once.
 	mostReadBytes = 2 << 10
 	// mostQueuedBytes is how much of answers may wait on a stream that goes on reading at once.
-	mostQueuedBytes = messageBytes / 2
+	mostQueuedBytes = lightParcelBytes / 2
+	// The clock is read after so many small gets, and after any other read.
+	getsPerLook = 8
 )
 
 // isBrief reports whether a request may be tried at once. Even one long page would hold up the others for milliseconds.
@@ -46,8 +49,8 @@ func isBrief(request *pb.Request) bool {
 }
 
 // looksBrief reports whether an encoded request is worth decoding to be tried at once.
-func (s *Server) looksBrief(encoded []byte) bool {
-	return s.reader != nil && len(encoded) <= mostReadBytes && validate.MayReadRecords(encoded)
+func (s *Server) looksBrief(head validate.Glimpse, encoded []byte) bool {
+	return s.reader != nil && len(encoded) <= mostReadBytes && head.MayReadRecords
 }
 
 // beginAtOnce reports whether reads may be tried in a turn. If so, endAtOnce must follow.
@@ -91,10 +94,11 @@ type trying struct {
 	caller  *pb.Credential
 	recheck bool // as in a batch
 
-	began, now machine.Instant
-	bytesLeft  int
-	counts     counts
-	stopped    bool
+	arrived, now machine.Instant
+	bytesLeft    int
+	counts       counts
+	usedUp       bool     // the turn has had its time, or has made enough to send
+	rest         [][]byte // which are yet to be decoded
 	// The requests that are left for admission. Those that wait have been tried.
 	waiting, untried [][]byte
 	hog              hog
@@ -113,34 +117,48 @@ var attempts = sync.Pool{New: func() any {
 	return a
 }}
 
-// readAtOnce answers what it can of one caller's reads, in a turn that began at some time. It returns a batch of the
-// others, or nil.
-func (e *exchange) readAtOnce(group callerGroup, began machine.Instant) *batch {
-	s, a := e.server, attempts.Get().(*attempt)
+// readAtOnce answers what it can of one caller's reads, which arrived at some time. It returns a batch of the others,
+// or nil.
+func (e *exchange) readAtOnce(group callerGroup, arrived machine.Instant) *batch {
+	a := attempts.Get().(*attempt)
 	defer attempts.Put(a)
-	a.trying = trying{stream: e, caller: group.caller, recheck: e.rechecks(group.caller), began: began, now: s.now()}
-	a.bytesLeft = mostQueuedBytes - e.queuedBytes()
-	rest := group.encoded
-	if began >= e.slowUntil && a.hasRoom() && !s.thaw.Over(e.unfrozenPeriod) && s.beginAtOnce(e.turn) {
-		for len(rest) > 0 && !a.stopped {
-			rest = a.decodeRun(rest)
-			s.reader.Read(a.requests, a.take)
-			a.untried = append(a.untried, a.encoded[a.taken:]...)
-			a.counts.flush(a.now.Sub(began))
-			clear(a.encoded) // They lie in the frame.
-		}
-		s.endAtOnce(e.turn)
+	a.trying = trying{stream: e, caller: group.caller, recheck: e.rechecks(group.caller), arrived: arrived}
+	a.rest = group.encoded
+	a.readForATurn()
+	for a.hasMore() && a.usedUp && !a.hog.found && e.nextTurn() {
+		e.payFor(group.caller)
+		a.readForATurn()
 	}
-	b := a.admitOthers(rest)
-	a.trying = trying{}
+	b := a.admitOthers()
+	clear(a.encoded[:cap(a.encoded)]) // They lie in the frame.
+	a.trying, a.requests, a.encoded, a.taken = trying{}, a.requests[:0], a.encoded[:0], 0
 	return b
 }
 
-func (a *attempt) hasRoom() bool { return a.now.Sub(a.began) < turnTime && a.bytesLeft > 0 }
+func (a *attempt) hasMore() bool { return a.taken < len(a.requests) || len(a.rest) > 0 }
 
-// decodeRun takes the next run of some requests, and returns the rest.
-func (a *attempt) decodeRun(encoded [][]byte) (rest [][]byte) {
-	run := encoded[:min(len(encoded), runLength)]
+func (a *attempt) hasRoom() bool { return a.now.Sub(a.stream.turnBegan) < turnTime && a.bytesLeft > 0 }
+
+func (a *attempt) readForATurn() {
+	e, s := a.stream, a.stream.server
+	a.now, a.bytesLeft, a.usedUp = s.now(), mostQueuedBytes-e.queuedBytes(), false
+	if e.turnBegan < e.slowUntil || !a.hasRoom() || s.thaw.Over(e.unfrozenPeriod) || !s.beginAtOnce(e.turn) {
+		return
+	}
+	defer s.endAtOnce(e.turn)
+	for a.hasMore() && !a.usedUp && !a.hog.found {
+		if a.taken == len(a.requests) {
+			a.decodeRun()
+		}
+		s.reader.Read(a.requests[a.taken:], a.take)
+		a.counts.flush(a.now.Sub(a.arrived))
+	}
+}
+
+// decodeRun takes the next run of the rest.
+func (a *attempt) decodeRun() {
+	run := a.rest[:min(len(a.rest), runLength)]
+	a.rest = a.rest[len(run):]
 	size := 0
 	for _, bytes := range run {
 		size += len(bytes)
@@ -156,7 +174,6 @@ func (a *attempt) decodeRun(encoded [][]byte) (rest [][]byte) {
 			a.untried = append(a.untried, bytes)
 		}
 	}
-	return encoded[len(run):]
 }
 
 // takeResponse deals with that of the run's next request, and reports whether to go on.
@@ -172,16 +189,18 @@ func (a *attempt) takeResponse(response *pb.Response) bool {
 	default:
 		size = a.answer(request, response, len(encoded))
 	}
-	before := a.now
-	a.now = s.now()
 	a.bytesLeft -= size
+	before, timedAlone := a.now, request.GetGet() == nil || size > smallAnswer
+	if timedAlone || a.taken%getsPerLook == 0 || a.taken == len(a.requests) {
+		a.now = s.now()
+	}
 	if size >= bulkyAnswer {
 		a.hog = hog{true, accountOf(a.caller, request), int64(size)}
-	} else if a.now.Sub(before) > slowRead {
+	} else if a.now.Sub(before) > slowRead && timedAlone {
 		a.hog = hog{true, accountOf(a.caller, request), 0}
 	}
-	a.stopped = a.hog.found || !a.hasRoom()
-	return !a.stopped
+	a.usedUp = !a.hasRoom()
+	return !a.usedUp && !a.hog.found
 }
 
 // answer returns the size of the response.
@@ -195,7 +214,7 @@ func (a *attempt) answer(request *pb.Request, response *pb.Response, encodedByte
 	}
 	by := journeyOf(&pass{hasToken: hasToken(request)}, response, e.server.config.Region)
 	if tally, code := e.server.meter.tallyOf(request), response.GetError().GetCode(); !a.counts.add(tally, code, by) {
-		tally.observe(code, by, a.now.Sub(a.began))
+		tally.observe(code, by, a.now.Sub(a.arrived))
 	}
 	e.enqueue(answer{Response: response, size: size})
 	return size
@@ -214,9 +233,10 @@ func (e *exchange) answerAsAdmitted(caller *pb.Credential, request *pb.Request, 
 	b.served()
 }
 
-// admitOthers returns a batch of the reads that were not answered, and of some further ones, or nil.
-func (a *attempt) admitOthers(further [][]byte) *batch {
-	e, count := a.stream, len(a.waiting)+len(a.untried)+len(further)
+// admitOthers returns a batch of the reads that were not answered, or nil.
+func (a *attempt) admitOthers() *batch {
+	e, untried := a.stream, [...][][]byte{a.untried, a.encoded[a.taken:], a.rest}
+	count := len(a.waiting) + len(untried[0]) + len(untried[1]) + len(untried[2])
 	if count == 0 {
 		return nil
 	}
@@ -227,8 +247,10 @@ func (a *attempt) admitOthers(further [][]byte) *batch {
 	for i := range passes {
 		passes[i].tried = true
 	}
-	for _, bytes := range append(a.untried, further...) {
-		passes = e.admitOne(passes, a.caller, bytes)
+	for _, some := range untried {
+		for _, bytes := range some {
+			passes = e.admitOne(passes, a.caller, bytes)
+		}
 	}
 	if len(passes) == 0 {
 		return nil

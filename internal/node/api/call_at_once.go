@@ -56,7 +56,7 @@ func (s *Server) callAtOnce(l *lone, deliver func(*pb.Response)) (a loneAttempt)
 
 // decodeIfRead returns nil unless a request may be worth trying at once. Its bytes must never change.
 func (s *Server) decodeIfRead(encoded []byte) *pb.Request {
-	if !s.looksBrief(encoded) {
+	if !s.looksBrief(validate.Glance(encoded), encoded) {
 		return nil
 	}
 	return new(validate.Room).Decode(encoded)

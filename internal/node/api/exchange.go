@@ -26,7 +26,7 @@ import (
 type wire interface {
 	// receive returns io.EOF once the client has sent its last batch.
 	receive(batch *codec.Frame) error
-	// consumed is told when the batch that was last received has been admitted.
+	// consumed is told when the batch that was last received has been answered or admitted.
 	consumed(bytes int)
 	// send takes the parcel over.
 	send(*parcel) error
@@ -50,6 +50,7 @@ type exchange struct {
 
 	// These belong to the goroutine that receives.
 	readBatches, writeBatches periodCount
+	turnBegan                 machine.Instant
 	slowUntil                 machine.Instant // until when it leaves all reads to other goroutines
 
 	// sending is held while a message is taken from the queue and sent.
@@ -61,13 +62,14 @@ type exchange struct {
 	// one page of another's at most.
 	small, bulky []*parcel
 	bulkyNext    bool
+	lastBytes    int // of the last small parcel
 	queued       int // answers in the queues
 	open         int // requests whose answers have not been sent
 	openChanges  int // those of them that were admitted, and may change something
 	ofAdmin      bool
 	working      int // batches whose first reads have yet to be made
 	lastSent     machine.Instant
-	attended     bool // the goroutine that receives is about to send what is queued
+	attended     bool // the goroutine that receives is about to send what is queued; only it changes this
 	roundEnding  bool // the backend is about to call endRound
 	pinged       bool // a ping waits for its turn
 	ponged       bool // a ping awaits its answer
@@ -173,11 +175,12 @@ func (e *exchange) receive() {
 		default:
 			admitted = e.admit(caller, encoded)
 		}
+		e.submit(admitted)
 		e.wire.consumed(len(frame))
 		if !alone || cap(frame) > readBufferBytes || cap(encoded) > readBufferBytes/32 {
 			frame, encoded = nil, nil // before anything waits, since the connection is no longer charged for them
 		}
-		e.submit(admitted)
+		e.endTurn()
 	}
 }
 
@@ -241,10 +244,11 @@ func (e *exchange) admit(holder *pb.Credential, encoded [][]byte) (m message) {
 	e.working++ // so that the refusals leave together
 	e.mu.Unlock()
 	var groups []callerGroup
-	if shared := e.shared(); shared != nil {
+	shared := e.shared()
+	if shared != nil {
 		groups = e.byCaller(shared, encoded)
 	} else {
-		groups = []callerGroup{{holder, slices.DeleteFunc(encoded, e.refuseBearer)}}
+		groups = []callerGroup{{holder, encoded}}
 	}
 	m.reads = groups[:0]
 	for _, group := range groups {
@@ -252,7 +256,12 @@ func (e *exchange) admit(holder *pb.Credential, encoded [][]byte) (m message) {
 		var passes []pass
 		reads := group.encoded[:0]
 		for i, bytes := range group.encoded {
-			if e.server.looksBrief(bytes) {
+			head := validate.Glance(bytes)
+			if len(head.Bearer) > 0 && shared == nil {
+				e.refuse(head.ID, errBearer) // Its sender expects it to be allowed no more than that token is.
+				continue
+			}
+			if e.server.looksBrief(head, bytes) {
 				reads = append(reads, bytes)
 				continue
 			}

@@ -7,7 +7,6 @@ import (
 
 	"tidewell.dev/homeport/internal/frames"
 	"tidewell.dev/homeport/internal/limits"
-	"tidewell.dev/homeport/internal/machine"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
@@ -19,6 +18,8 @@ const (
 	sendGap = time.Millisecond
 	// A message takes no further answer once it has this much, well under gRPC's usual limit.
 	messageBytes = 1 << 20
+	// The goroutine that receives sends a message itself if it has less than this.
+	lightParcelBytes = messageBytes / 4
 )
 
 var (
@@ -45,6 +46,9 @@ func (e *exchange) enqueue(a answer) {
 	}
 	if len(*queue) == 0 || a.size >= messageBytes || len((*queue)[len(*queue)-1].encoded) >= messageBytes {
 		*queue = append(*queue, e.newParcel())
+		if e.attended && queue == &e.small { // It is likely to be as large as the last, and would be copied as it grew.
+			(*queue)[len(*queue)-1].grow(min(e.lastBytes, mostQueuedBytes))
+		}
 	}
 	(*queue)[len(*queue)-1].add(a)
 	e.queued++
@@ -93,16 +97,15 @@ const (
 	slowFactor = 8
 )
 
-// submit starts the requests of one message, and ends the stream's turn.
+// submit starts the requests of one message. endTurn must follow.
 //
-// The goroutine that received them makes their reads if no others wait, for one turn at most. Over plain frames it also
+// The goroutine that received them makes their reads if no others wait (at_once.go). Over plain frames it also
 // sends the answers, so that no other thread is woken. It does not if there are writes, since a large commit takes
 // milliseconds to hand to the backend, and the answers to earlier writes should not wait for that.
 //
 // A read is never cut short, and the stream's next requests wait behind it. From a slow disk, one read at a time
 // could not keep up with them. So after a slow batch the reads go to other goroutines, where they overlap.
 func (e *exchange) submit(m message) {
-	defer e.turn.End()
 	if len(m.batches)+len(m.reads) == 0 {
 		return
 	}
@@ -113,33 +116,56 @@ func (e *exchange) submit(m message) {
 		e.server.writers.noteBatch(&e.writeBatches, arrived)
 	}
 	if _, plain := e.wire.(*frameWire); plain && onlyReads {
-		e.mu.Lock()
-		e.attended = true
-		e.mu.Unlock()
-		defer e.sendAttended()
+		e.attend()
 	}
+	e.turnBegan = arrived
 	for _, b := range m.batches {
-		e.start(b, arrived)
+		e.start(b)
 	}
 	for _, group := range m.reads {
 		e.payFor(group.caller)
 		if others := e.readAtOnce(group, arrived); others != nil {
-			e.start(others, arrived)
+			e.start(others)
 		}
 	}
 	if len(m.reads) > 0 {
-		clear(m.reads) // Nobody is charged for the frame any longer.
 		e.worked()
 	}
-	if now := e.server.now(); now.Sub(arrived) > slowBatch {
-		e.slowUntil = now.Add(slowFactor * now.Sub(arrived))
+	e.noteIfSlow()
+}
+
+func (e *exchange) noteIfSlow() {
+	if now := e.server.now(); now.Sub(e.turnBegan) > slowBatch {
+		e.slowUntil = now.Add(slowFactor * now.Sub(e.turnBegan))
 	}
 }
 
-// start gives a batch what is left of a turn that began at some time.
-func (e *exchange) start(b *batch, began machine.Instant) {
+// attend keeps answers in the queue for endTurn.
+func (e *exchange) attend() {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	e.attended = true
+}
+
+// nextTurn sends the answers so far and waits for another turn, unless the stream's next message would wait for that.
+// It reports whether it did.
+func (e *exchange) nextTurn() bool {
+	plain, is := e.wire.(*frameWire)
+	if !is || !e.attended || plain.moreHasArrived() {
+		return false
+	}
+	e.noteIfSlow()
+	e.endTurn()
+	e.attend()
+	began := e.from.Begin(e.turn)
+	e.turnBegan = e.server.now()
+	return began
+}
+
+// start gives a batch what is left of the stream's turn.
+func (e *exchange) start(b *batch) {
 	e.payFor(b.caller)
-	if began >= e.slowUntil && e.server.now().Sub(began) < turnTime {
+	if e.turnBegan >= e.slowUntil && e.server.now().Sub(e.turnBegan) < turnTime {
 		b.submit(e.turn)
 	} else {
 		b.submit(nil)
@@ -158,11 +184,15 @@ func (e *exchange) queuedBytes() (bytes int) {
 	return bytes
 }
 
-func (e *exchange) sendAttended() {
+// endTurn ends the stream's turn, and sends the answers that were kept for that.
+func (e *exchange) endTurn() {
 	e.turn.End() // The client may not be reading.
+	if !e.attended {
+		return
+	}
 	e.mu.Lock()
 	e.attended = false
-	light := len(e.small) == 1 && len(e.bulky) == 0 && len(e.small[0].encoded) < messageBytes/4 && e.sending.TryLock()
+	light := len(e.small) == 1 && len(e.bulky) == 0 && len(e.small[0].encoded) < lightParcelBytes && e.sending.TryLock()
 	if !light {
 		e.hurry()
 	}
@@ -275,6 +305,9 @@ func (e *exchange) take() *parcel {
 		return nil
 	}
 	p := (*queue)[0]
+	if queue == &e.small {
+		e.lastBytes = len(p.encoded)
+	}
 	*queue, e.queued = slices.Delete(*queue, 0, 1), e.queued-p.answers
 	if e.queued > 0 {
 		signal(e.flush)

@@ -127,6 +127,13 @@ func (f *frameWire) Read(p []byte) (int, error) {
 	return n, err
 }
 
+// moreHasArrived reports whether the client has begun to send its next frame. It may miss what TLS has read ahead.
+func (f *frameWire) moreHasArrived() bool {
+	f.reading.Lock()
+	defer f.reading.Unlock()
+	return f.reader.Buffered() > 0 || f.raw.Unread() > 0
+}
+
 func (f *frameWire) consumed(int) {
 	f.raw.Arrived(-f.unread)
 	f.unread = 0

@@ -27,7 +27,9 @@ type parcel struct {
 	heldIn *quota.Memory
 	// unpaid is what the connection is charged: at first for the answers that are not in held, and then for it all.
 	unpaid int
-	to     holder
+	// uncharged is how much of those answers is yet to be charged for, which is done a few at a time.
+	uncharged int
+	to        holder
 }
 
 // holder is a connection, or one of its calls.
@@ -107,8 +109,12 @@ func (p *parcel) add(a answer) {
 		p.held = append(p.held, a.held)
 		p.heldIn = a.memory
 	} else {
-		p.charge(a.size)
 		a.release()
+		p.uncharged += a.size
+		if p.uncharged >= smallAnswer {
+			p.charge(p.uncharged)
+			p.uncharged = 0
+		}
 	}
 }
 

@@ -133,16 +133,6 @@ func (e *exchange) byCaller(shared *sharedStream, encoded [][]byte) (groups []ca
 
 var errBearer = validate.Invalid("only a request on a gateway's stream has a bearer; this one would be judged by its stream's token")
 
-// refuseBearer refuses a request on an ordinary stream that has a token of its own, and reports whether it did.
-// Its sender expects it to be allowed no more than that token is.
-func (e *exchange) refuseBearer(encoded []byte) bool {
-	id, bearer := validate.Envelope(encoded)
-	if len(bearer) > 0 {
-		e.refuse(id, errBearer)
-	}
-	return len(bearer) > 0
-}
-
 func whoAmI(id uint64, caller *pb.Credential) *pb.Response {
 	return &pb.Response{Id: id, Body: &pb.Response_Caller{Caller: &pb.Credential{Name: caller.Name, Role: caller.Role, Tenant: caller.Tenant}}}
 }

@@ -30,18 +30,34 @@ func Batch(requests [][]byte, batch []byte) ([][]byte, *pb.Error) {
 	return requests, nil
 }
 
-// Envelope returns the id and the bearer token of an encoded request, as far as they can be read.
-func Envelope(encoded []byte) (id uint64, bearer []byte) {
+// Glimpse is what the envelope of an encoded request says, as far as that can be read.
+type Glimpse struct {
+	ID     uint64
+	Bearer []byte
+	// MayReadRecords says that it has a get, a get of many or a list.
+	MayReadRecords bool
+}
+
+// Glance reads a request's envelope, and checks nothing.
+func Glance(encoded []byte) (g Glimpse) {
 	for fields := 0; len(encoded) > 0 && fields < limits.MessageFields; fields++ {
 		var f field
 		switch f, encoded, _ = nextField(encoded); f.number { // What is damaged has no rest, and Measure refuses it.
 		case idField:
-			id = f.integer
+			g.ID = f.integer
 		case bearerField:
-			bearer = f.bytes
+			g.Bearer = f.bytes
+		case getField, getManyField, listField:
+			g.MayReadRecords = true
 		}
 	}
-	return id, bearer
+	return g
+}
+
+// Envelope returns the id and the bearer token of an encoded request, as far as they can be read.
+func Envelope(encoded []byte) (id uint64, bearer []byte) {
+	g := Glance(encoded)
+	return g.ID, g.Bearer
 }
 
 // Outline is what is known of an encoded request before it is decoded.
@@ -96,7 +112,7 @@ func (o *Outline) count(s *shape, message []byte) *pb.Error {
 	if s == nil {
 		return nil
 	}
-	var given [mostFieldNumbers]bool
+	var given [mostFieldNumbers / 64]uint64
 	for fields := 0; len(message) > 0; {
 		f, rest, ok := nextField(message)
 		known := s.field(f.number)
@@ -114,10 +130,11 @@ func (o *Outline) count(s *shape, message []byte) *pb.Error {
 			if known.name == "" {
 				break
 			}
-			if given[f.number] { // The decoder would keep only the last.
+			word, bit := &given[f.number/64], uint64(1)<<(f.number%64)
+			if *word&bit != 0 { // The decoder would keep only the last.
 				return Invalid("%s is given twice", known.name)
 			}
-			given[f.number] = true
+			*word |= bit
 		case o.Messages+o.Strings >= known.list.most:
 			return known.list.tooMany()
 		case known.message != nil:
@@ -209,18 +226,6 @@ func (r *Room) Decode(encoded []byte) *pb.Request {
 		return nil
 	}
 	return &r.request
-}
-
-// MayReadRecords reports whether the first body of an encoded request is a get, a get of many or a list.
-func MayReadRecords(encoded []byte) bool {
-	for fields := 0; len(encoded) > 0 && fields < limits.MessageFields; fields++ {
-		var f field
-		f, encoded, _ = nextField(encoded) // What is damaged has no rest.
-		if requestShape.field(f.number).message != nil {
-			return f.number == getField || f.number == listField || f.number == getManyField
-		}
-	}
-	return false
 }
 
 // field is one field on the wire, with its value if that is bytes, a varint or a fixed64.

@@ -56,12 +56,14 @@ type fieldShape struct {
 	list      *listBound
 }
 
-func (s *shape) field(number protowire.Number) fieldShape {
+func (s *shape) field(number protowire.Number) *fieldShape {
 	if int(number) < len(s.fields) {
-		return s.fields[number]
+		return &s.fields[number]
 	}
-	return fieldShape{}
+	return &unknownField
 }
+
+var unknownField fieldShape
 
 // isCondition reports whether a field is a guard, a bound or a filter, which the schema marks as optional text. One
 // that is sent empty was meant to have a value.
