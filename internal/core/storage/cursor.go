@@ -5,6 +5,9 @@ type cursor struct {
 	keys        arena
 	way         direction
 	next, other []ref
+	// of is the keys' memtable. taken is the key that a merge has last come to, or zero if this cursor lacked that.
+	of    *memtable
+	taken ref
 }
 
 func (c *cursor) settle() {

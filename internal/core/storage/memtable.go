@@ -57,7 +57,13 @@ func (l *memtable) find(key []byte) (k ref, hash uint32) {
 
 // get returns a key's value at an extent, unless the memtable leaves that to what lies beneath it.
 func (l *memtable) get(key []byte, at *extent) (value []byte, decided bool) {
-	if k, _ := l.find(key); k != 0 {
+	k, _ := l.find(key)
+	return l.getFound(k, key, at)
+}
+
+// getFound is get for one who knows the key's ref, or that it has none.
+func (l *memtable) getFound(k ref, key []byte, at *extent) (value []byte, decided bool) {
+	if k != 0 {
 		for v := l.keys.link(k); v != 0; v = l.values.link(v) {
 			if v <= at.last {
 				return l.values.bytes(v), true

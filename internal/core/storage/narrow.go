@@ -16,7 +16,7 @@ func (n *Snapshot) Narrow(start, end []byte) (memoryBytes int) {
 		}
 	}
 	for key := takeNearest(forward, cursors); key != nil; key = takeNearest(forward, cursors) {
-		if value, decided := wide.get(key); decided {
+		if value, decided := wide.getTaken(key, cursors); decided {
 			narrow.set(key, value)
 		}
 	}

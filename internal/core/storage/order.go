@@ -86,6 +86,7 @@ func (s *Space) appendCursors(to []cursor, l *memtable, way direction, r engine.
 			now, keys = s.sort(l, o)
 		}
 		c := now.within(&keys, way, r)
+		c.of = l
 		if c.key() != nil {
 			to = append(to, c)
 		}

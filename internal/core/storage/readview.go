@@ -58,6 +58,23 @@ func (m readView) get(key []byte) (value []byte, decided bool) {
 	return value, decided
 }
 
+// getTaken is get for the key that some cursors over the view have last come to. It spares the memtables' hash tables.
+func (m readView) getTaken(key []byte, cursors []cursor) (value []byte, decided bool) {
+	m.space.mu.Lock()
+	defer m.space.mu.Unlock()
+	for i := 0; i < len(m.memtables) && !decided; i++ {
+		p := &m.memtables[i]
+		var k ref
+		for c := range cursors {
+			if cursors[c].of == p.memtable {
+				k = max(k, cursors[c].taken)
+			}
+		}
+		value, decided = p.memtable.getFound(k, key, &p.extent)
+	}
+	return value, decided
+}
+
 func (s *Space) scan(at progress, way direction, start, end []byte, visit func(key, value []byte) bool) error {
 	if bytes.Compare(start, end) >= 0 {
 		return nil
@@ -136,7 +153,7 @@ func (m readView) walk(saved *segments.Iterator, way direction, start, end []byt
 			more = way.next(saved)
 			continue
 		}
-		value, decided := m.get(changed)
+		value, decided := m.getTaken(changed, cursors)
 		if value != nil && !visit(changed, value) {
 			return nil
 		}
@@ -177,8 +194,9 @@ func takeNearest(way direction, cursors []cursor) (nearest []byte) {
 		}
 	}
 	for i := range cursors {
+		cursors[i].taken = 0
 		if nearest != nil && bytes.Equal(cursors[i].key(), nearest) {
-			cursors[i].take()
+			cursors[i].taken = cursors[i].take()
 		}
 	}
 	return nearest

@@ -35,9 +35,7 @@ func (v *View) Position(origin pb.Region, offset uint64) ownership.Position {
 	if head.Offset == 0 || head.Origin != origin || offset < head.Offset {
 		return v.ShardState.Position(origin, offset)
 	}
-	p := *head
-	p.Offset = offset
-	return p
+	return ownership.Position{Origin: origin, Incarnation: head.Incarnation, Offset: offset, Term: head.Term, Key: head.Key}
 }
 
 // WantView asks the processor for what every read needs of the replica, in three steps. It does not wait.
