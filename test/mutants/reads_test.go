@@ -13,7 +13,7 @@ func init() {
 		oneEdit("reads: answer a gateway's caller who was revoked meanwhile", atOnce, "case a.recheck && ", "case false && ", revoked),
 		oneEdit("reads: answer a lone caller who was revoked meanwhile",
 			lone, "s.keyring.Recheck(l.caller); refusal != nil", "s.keyring.Recheck(l.caller); false", revoked),
-		oneEdit("reads: go on answering at once for a stream that takes no answers", atOnce, " - e.queuedBytes()", "",
+		oneEdit("reads: go on answering at once for a stream that takes no answers", atOnce, "-e.queuedBytes()", "",
 			catcher{"internal/node/api", "TestAnswersThatPileUpAreChargedToTheirTenant"}),
 		oneEdit("reads: go on answering at once after a bulky answer", atOnce, "b.hog = a.hog", "",
 			catcher{"internal/node/api", "TestOneTenantsLargeReadsDoNotHoldUpItsBatch"}),
