@@ -109,7 +109,7 @@ func TestAReadGetsTheSameAnswerAndCountWhetherOrNotItIsAdmitted(t *testing.T) {
 }
 
 func TestACallerWhoIsRevokedDuringAReadIsNotShownIt(t *testing.T) {
-	backend := &script{}
+	backend := &script{prompt: true}
 	backend.serve = func(_ *pb.Request, reply func(*pb.Response)) {
 		backend.revoked.Store(true)
 		reply(record([]byte("1")))

@@ -31,10 +31,8 @@ type script struct {
 	submitted atomic.Int64
 	revoked   atomic.Bool
 	avoided   atomic.Bool
-
-	mu sync.Mutex
-	// late has the reads that were not answered at once, by what they ask. Each awaits the reply that it is posted with.
-	late map[string][]lateRead
+	// prompt says that serve replies before it returns. Otherwise reads must wait, and are served once they are posted.
+	prompt bool
 }
 
 func (s *script) Soon(f func())    { go f() }
@@ -63,25 +61,11 @@ func (s *script) Submit(_ string, requests []*pb.Request, reply func(*pb.Respons
 	}
 }
 
-type lateRead chan func(*pb.Response)
-
 func (s *script) Read(requests []*pb.Request, take func(*pb.Response) bool) {
 	for _, request := range requests {
-		late, atOnce := make(lateRead, 1), make(chan *pb.Response, 1)
-		var decided atomic.Bool
-		s.submitted.Add(1)
-		s.serve(request.CloneVT(), func(response *pb.Response) {
-			if decided.Swap(true) {
-				(<-late)(response)
-			} else {
-				atOnce <- response
-			}
-		})
 		var response *pb.Response
-		if decided.Swap(true) {
-			response = <-atOnce
-		} else {
-			s.withLate(request, func(all *[]lateRead) { *all = append(*all, late) })
+		if s.prompt {
+			s.Submit("", []*pb.Request{request.CloneVT()}, func(r *pb.Response) { response = r })
 		}
 		if !take(response) {
 			return
@@ -89,32 +73,12 @@ func (s *script) Read(requests []*pb.Request, take func(*pb.Response) bool) {
 	}
 }
 
-func (s *script) Post(_ string, requests []*pb.Request, reply func(*pb.Response)) {
-	for _, request := range requests {
-		s.withLate(request, func(all *[]lateRead) {
-			(*all)[0] <- func(response *pb.Response) {
-				response.Id = request.Id
-				reply(response)
-			}
-			*all = (*all)[1:]
-		})
-	}
-}
-
-func (s *script) withLate(request *pb.Request, change func(*[]lateRead)) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if s.late == nil {
-		s.late = map[string][]lateRead{}
-	}
-	asked := string(must((&pb.Request{Body: request.Body}).MarshalVT()))
-	late := s.late[asked]
-	change(&late)
-	s.late[asked] = late
+func (s *script) Post(actor string, requests []*pb.Request, reply func(*pb.Response)) {
+	s.Submit(actor, requests, reply)
 }
 
 func answering(answer func(*pb.Request) *pb.Response) *script {
-	return &script{serve: func(request *pb.Request, reply func(*pb.Response)) { reply(answer(request)) }}
+	return &script{prompt: true, serve: func(request *pb.Request, reply func(*pb.Response)) { reply(answer(request)) }}
 }
 
 func record(value []byte) *pb.Response {
