@@ -203,7 +203,7 @@ func (g *Gate) head(q *queue) quota.Account {
 // work must then be dropped. Nobody is charged for the memory of a closed connection, so none of its work may go on
 // waiting: a flood's is served last, and would pile up without limit.
 //
-// If others wait, in the gate or in Go's scheduler, it then goes to the back of Go's queue with its slot. Without that,
+// If others with much to do wait, in the gate or in Go's scheduler, it then goes to the back of Go's queue with its slot. Without that,
 // callers who pass a slot from one to the next would keep a processor to themselves, since Go runs a goroutine that was
 // just woken before all others. And on one thread no slot would ever be found taken, so that 300 callers would each run
 // for their 10 ms in front of the core's loop. As it is they find the slots taken, and leave Go's queue for the gate's.
@@ -227,7 +227,9 @@ func (t *Turn) Begin(kind Kind, account quota.Account) bool {
 	}
 	select {
 	case <-t.granted:
-		runtime.Gosched()
+		if t.gate.crowded() || t.gate.turnsAreLong() {
+			runtime.Gosched()
+		}
 		return true
 	case <-t.gone:
 		t.abandon()
@@ -242,11 +244,11 @@ func (t *Turn) abandon() {
 	t.End() // It may have been given a slot meanwhile.
 }
 
-// crowded reports whether many goroutines wait for a thread, with much to do. To queue at the gate costs a short turn
+// crowded reports whether many goroutines wait for a thread or a slot, with much to do. To queue at the gate costs a short turn
 // more than its own work does. It looks once in a lookPeriod at most.
 func (g *Gate) crowded() bool {
 	if now, due := int64(g.now()), g.lookDue.Load(); now >= due && g.lookDue.CompareAndSwap(due, now+int64(lookPeriod)) {
-		waiting := busyGoroutines() - int(g.processors.Load())
+		waiting := busyGoroutines() - int(g.processors.Load()) + g.Waiting(Serving) + g.Waiting(Reading) + g.Waiting(Stranger)
 		wait := time.Duration(int64(waiting) * g.usualTurn.Load() / int64(runtime.GOMAXPROCS(0)))
 		g.wasCrowded.Store(waiting > mostGoroutines || waiting > manyGoroutines && wait > briefWait)
 	}
@@ -373,6 +375,11 @@ func (g *Gate) charge(t *Turn) {
 	if t.kind == Stranger {
 		g.strangers.Charge(t.line(), time.Duration(now-since))
 	}
+}
+
+// turnsAreLong reports whether even a few turns in a row would keep a thread for more than briefWait.
+func (g *Gate) turnsAreLong() bool {
+	return time.Duration(g.usualTurn.Load()*manyGoroutines) > briefWait
 }
 
 // noteTurn may lose a turn that ends at the same time as another.
