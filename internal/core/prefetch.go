@@ -8,6 +8,9 @@ import (
 // ReadsDisk reports whether reads are waiting for the disk. Safe from any goroutine.
 func (c *Core) ReadsDisk() bool { return c.host.ReadsDisk() }
 
+// InMemory reports whether a read will probably not need the disk. Safe from any goroutine.
+func (c *Core) InMemory(request *pb.Request) bool { return c.router.InMemory(request) }
+
 // NewPrefetch returns nil while reads are not waiting for the disk. Safe from any goroutine.
 func (c *Core) NewPrefetch() *storage.Prefetch { return c.host.NewPrefetch() }
 

@@ -17,11 +17,12 @@ import (
 //
 // Reads are admitted after all, and then take their turns as tasks (reads.go), whenever someone could be worse off:
 //
-//   - while other reads wait at the gate, memory is short, reads wait for the disk, or the stream's answers pile up;
+//   - while other reads wait at the gate, memory is short, or the stream's answers pile up;
 //   - once a read has turned out slow or bulky;
 //   - once the turn has had its time, if the stream's next message is waiting.
 //
-// A read that is refused, or that the replica here cannot answer yet, is also admitted. So no refusal is made here.
+// A read that is refused, that may wait for the disk, or that the replica here cannot answer yet, is also admitted.
+// So no refusal is made here.
 
 // Reader is a Backend with replicas of its own.
 type Reader interface {
@@ -55,7 +56,7 @@ func (s *Server) looksBrief(head validate.Glimpse, encoded []byte) bool {
 
 // beginAtOnce reports whether reads may be tried in a turn. If so, endAtOnce must follow.
 func (s *Server) beginAtOnce(turn *gate.Turn) bool {
-	if s.draining.Err() != nil || !s.memory.Ample() || s.readsDisk() || !turn.TryReading() {
+	if s.draining.Err() != nil || !s.memory.Ample() || !turn.TryReading() {
 		return false
 	}
 	open := s.store.TryRLock()
@@ -70,9 +71,9 @@ func (s *Server) endAtOnce(turn *gate.Turn) {
 	turn.StopReading()
 }
 
-// mayTry reports whether a request is brief, and would be admitted if there were memory for it.
+// mayTry reports whether a request is brief, needs no disk, and would be admitted if there were memory for it.
 func (s *Server) mayTry(caller *pb.Credential, request *pb.Request) bool {
-	return isBrief(request) && s.permit(caller, request) == nil && validate.Request(request) == nil
+	return isBrief(request) && s.permit(caller, request) == nil && validate.Request(request) == nil && !s.mayAwaitDisk(request)
 }
 
 // attempt is one caller's reads of one message, as they are tried. It is pooled and not each stream's, so that it stays

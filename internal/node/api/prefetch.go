@@ -9,6 +9,8 @@ import (
 type Prefetcher interface {
 	// ReadsDisk reports whether that is worth doing. NewPrefetch returns nil while it is not.
 	ReadsDisk() bool
+	// InMemory reports whether a read will probably not need the disk.
+	InMemory(*pb.Request) bool
 	NewPrefetch() *storage.Prefetch
 	PrefetchRead(*storage.Prefetch, *pb.Request)
 }
@@ -30,16 +32,15 @@ type diskWait struct {
 	bytes   int64
 }
 
-func (s *Server) readsDisk() bool {
-	backend, can := s.config.Backend.(Prefetcher)
-	return can && backend.ReadsDisk()
+// mayAwaitDisk reports whether a read should be prefetched.
+func (s *Server) mayAwaitDisk(request *pb.Request) bool {
+	return s.prefetcher != nil && s.prefetcher.ReadsDisk() && !s.prefetcher.InMemory(request)
 }
 
 // prefetch asks the disk for what the task's next reads will need. It reports whether they must wait for awaitDisk.
 func (t *task) prefetch() (pending bool) {
-	s := t.server
-	backend, can := s.config.Backend.(Prefetcher)
-	if !can || t.disk.covered > 0 {
+	s, backend := t.server, t.server.prefetcher
+	if backend == nil || t.disk.covered > 0 {
 		return false
 	}
 	p := backend.NewPrefetch()

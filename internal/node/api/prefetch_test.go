@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"tidewell.dev/homeport/internal/core/storage"
 	"tidewell.dev/homeport/internal/core/storage/engine"
@@ -40,6 +41,8 @@ type prefetching struct {
 var prefetchedKey = []byte("\x00\x00srk")
 
 func (prefetching) ReadsDisk() bool { return true }
+
+func (prefetching) InMemory(request *pb.Request) bool { return request.GetGet().GetKey() == "hot" }
 
 func (b prefetching) NewPrefetch() *storage.Prefetch { return b.space.Store().NewPrefetch() }
 
@@ -88,4 +91,31 @@ func TestReadsWaitForTheDiskWithoutASlotUntilItsQueueIsLong(t *testing.T) {
 		_ = stream.CloseSend()
 	}
 	shutdown() // which waits for all who hold the store
+}
+
+func TestAHotRecordDoesNotWaitForItsBatchsDisk(t *testing.T) {
+	released, letGo := context.WithCancel(context.Background())
+	s, _ := start(t, newPrefetching(t, &slowDisk{FS: memfs.New(), released: released}))
+	defer letGo()
+	hot := get(2, "acme")
+	hot.GetGet().Key = "hot"
+	// A read that finds its turn used up is admitted, and on a busy machine any may.
+	answered := make(chan uint64, 100)
+	for range cap(answered) {
+		stream := exchangeOn(t, s, tenantToken, get(1, "acme"), hot)
+		go func() {
+			if batch, err := stream.Recv(); err == nil {
+				answered <- batch.Responses[0].Id
+			}
+		}()
+		select {
+		case id := <-answered:
+			if id != hot.Id {
+				t.Fatalf("request %d was answered", id)
+			}
+			return
+		case <-time.After(200 * time.Millisecond):
+		}
+	}
+	t.Fatal("nothing was answered")
 }

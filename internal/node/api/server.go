@@ -99,7 +99,8 @@ type Config struct {
 // Server serves one node's clients.
 type Server struct {
 	config           Config
-	reader           Reader // nil unless the backend is one
+	reader           Reader     // nil unless the backend is one
+	prefetcher       Prefetcher // likewise
 	keyring          *auth.Keyring
 	meter            *meter
 	thaw             conn.Thaw
@@ -159,6 +160,7 @@ func New(config Config) *Server {
 	}
 	if config.Upstream == nil {
 		s.reader, _ = config.Backend.(Reader)
+		s.prefetcher, _ = config.Backend.(Prefetcher)
 	}
 	usage, processors := cmp.Or(config.Usage, &quota.Usage{}), runtime.GOMAXPROCS(0)
 	s.gate = gate.New(usage, processors, config.readsAtOnce(processors))

@@ -54,6 +54,12 @@ func (r *Reading) Unpack(to, stored []byte, mostBytes int) []byte {
 	return unpacked
 }
 
+// InMemory reports whether a read is a get of a record that is hot, or was written lately.
+func (s *Replica) InMemory(request *pb.Request) bool {
+	get := request.GetGet()
+	return get != nil && s.Group.Store().InMemory(s.shownBank().Record(get.Tenant, get.Key))
+}
+
 // RunLength is how many reads a Reader looks ahead for. What they need fits in the processor's first cache.
 const RunLength = 32
 
