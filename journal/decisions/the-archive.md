@@ -20,7 +20,12 @@ A deleted tenant must leave within `--keep`, and a generation goes whole. So the
 
 A file a second is 86,400 a day, and one tenant is to be restored in 10 s. Blocks by a hash of the tenant could be joined without
 decoding, but with 256 of them one tenant still means gigabytes of its neighbours' writes. So files are sorted by tenant, and 32 are merged
-into one, up to 4 GiB. A day is then at most about a hundred files, and one block or a few of each.
+into one, up to 4 GiB. A day of the peak is then about 250 files, and one block or a few of each.
+
+That was not enough for the busiest tenant. At the peak it makes 2,300 writes a second to its 1,500 records, and a write takes 6 µs to read
+back: twenty minutes for a day. So a merged file also has a *digest* of such a tenant, which is the last version of each record. A restore reads
+digests, and only the writes of the one file that has its time. Merging stops at 512 MiB of one tenant, which is about 5 s of that.
+`BenchmarkReadingATenant` reads 212,000 writes in 0.4 to 0.5 s on a busy machine, nearly all of it for the 61,000 that are not merged yet. A whole day was not tried.
 
 A bucket has no rename and no lock, so the cursors are at the end of the file that they follow from, and each file names the one before it.
 That gave one rule for a kill and for damage: go on from the last sound file, and read the rest again. It applies to a hole in the middle only

@@ -27,11 +27,13 @@ import (
 // Event is an item of the feed, without its records.
 type Event struct {
 	Tenant string `json:"tenant"`
-	// Kind is that of a pb.Change.
+	// Kind is that of a pb.Change, or KindDigest.
 	Kind  string `json:"event"`
 	Lines uint64 `json:"lines,omitzero"`
 	Epoch uint64 `json:"epoch,omitzero"`
 	Seq   uint64 `json:"seq,omitzero"`
+	// From is a digest's first seq.
+	From uint64 `json:"from,omitzero"`
 	// UnixMs is the owner's date. It is zero for what the feed found to be so, and did not see happen.
 	UnixMs int64 `json:"unix_ms,omitzero"`
 	// PlacedMs is set if the owner's date is missing or cannot be true. See Time.
@@ -47,6 +49,9 @@ type Event struct {
 
 // Time is the moment from which a restore includes the event.
 func (e *Event) Time() int64 { return cmp.Or(e.PlacedMs, e.UnixMs) }
+
+// FirstSeq is that of a write, or of the first that a digest stands for.
+func (e *Event) FirstSeq() uint64 { return cmp.Or(e.From, e.Seq) }
 
 // ParseSettings returns the event's Settings.
 func (e *Event) ParseSettings() (*pb.Tenant, error) {

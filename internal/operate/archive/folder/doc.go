@@ -6,7 +6,8 @@
 // A generation is a chain of numbered files (chain.go). Each names the number that it follows, and ends with the
 // feed's cursors, so a file and the place to go on from become durable together. Within a file, lines are in the order
 // of their tenants, and an index leads to each tenant's blocks (file.go). Runs of small files are merged into large
-// ones (merge.go), so that a tenant's day is in about a hundred.
+// ones (merge.go), so that a tenant's day is in a few hundred at most. A digest spares a restore most of a busy tenant's
+// writes (digest.go).
 //
 // These hold throughout:
 //

@@ -208,8 +208,8 @@ func (r *Reader) hold(place int) error {
 	return nil
 }
 
-// TenantAfter returns the first that the file has after a name, or "". With a Hole it returns the next that is known.
-func (r *Reader) TenantAfter(name string) (string, error) {
+// nameAfter is TenantAfter, but takes a digest for a tenant.
+func (r *Reader) nameAfter(name string) (string, error) {
 	from := name + "\x00"
 	place, err := r.blockFrom(from)
 	switch {

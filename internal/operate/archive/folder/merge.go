@@ -11,24 +11,28 @@ const (
 	// Fewer do if they have mergedBytes, and a file of half that size is merged no further. That bounds an index, and the
 	// room and time that a merge needs.
 	mergedBytes = 4 << 30
+	// The same goes for one tenant's lines, of which a restore reads all that are in the file that has its time.
+	busiestBytes = 512 << 20
 )
 
 // NextMerge returns the oldest files that are due to be merged, or nil.
 func (c Chain) NextMerge() []*File {
 	var run []*File
-	var size int64
+	var size, busiest int64
 	for _, link := range c {
 		f := link.File
-		fit := f != nil && f.Size < mergedBytes/2
+		fit := f != nil && f.Size < mergedBytes/2 && f.Busiest < busiestBytes/2
 		if !fit || len(run) > 0 && f.Name.Level != run[0].Name.Level {
-			run, size = nil, 0
+			run = nil
+			size, busiest = 0, 0
 		}
 		if !fit {
 			continue
 		}
 		run = append(run, f)
 		size += f.Size
-		if len(run) == fanIn || size >= mergedBytes {
+		busiest += f.Busiest
+		if len(run) == fanIn || size >= mergedBytes || busiest >= busiestBytes {
 			return run
 		}
 	}
@@ -75,6 +79,9 @@ func copyTenants(ctx context.Context, w *Writer, readers []*Reader) (err error) 
 			if next[i] == "" {
 				next[i] = pastEveryTenant
 			}
+		}
+		if err := w.addDigest(tenant, readers); err != nil {
+			return err
 		}
 		tenant = slices.Min(next)
 		if tenant == pastEveryTenant {

@@ -43,6 +43,8 @@ type Summary struct {
 	Parts []Part `json:"parts"`
 	// Damaged has the tenants that the feed leaves out, each with the time until which the archive has it whole.
 	Damaged map[string]int64 `json:"damaged,omitempty"`
+	// Busiest is the most bytes of lines that one tenant has in the file.
+	Busiest int64 `json:"busiest_bytes"`
 	// CopyDue says that the generation has a flaw, which only a new one mends.
 	CopyDue bool `json:"copy_due,omitempty"`
 }
@@ -89,6 +91,8 @@ type Writer struct {
 	// open is the block that lines are going into.
 	open         block
 	lines, frame []byte
+	// tenantBytes counts the lines of the last tenant, and busiest those of the one that had most.
+	tenantBytes, busiest int64
 }
 
 // Write makes a file durable, with the lines that fill adds. It fails with fs.ErrExist if the name is taken.
@@ -111,6 +115,11 @@ func Write(dir string, name Name, summary Summary, fill func(*Writer) error) (*F
 
 // Add takes whole lines of a tenant. Tenants must come in the order of their names.
 func (w *Writer) Add(tenant string, lines []byte) error {
+	if tenant != w.open.Last {
+		w.tenantBytes = 0
+	}
+	w.tenantBytes += int64(len(lines))
+	w.busiest = max(w.busiest, w.tenantBytes)
 	for len(lines) > 0 {
 		if len(w.lines) == 0 {
 			w.open.First = tenant
@@ -164,6 +173,7 @@ func (w *Writer) finish(f *File) (err error) {
 	if err != nil {
 		return err
 	}
+	f.Busiest = w.busiest
 	summarySize, err := w.writeJSON(f.Summary)
 	if err != nil {
 		return err

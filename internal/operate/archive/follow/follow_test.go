@@ -106,6 +106,44 @@ func TestMergesBoundTheFiles(t *testing.T) {
 	})
 }
 
+func TestABusyTenantIsReadFromDigests(t *testing.T) {
+	story(t, func(m *model) {
+		m.create("acme")
+		m.create("acme-2")
+		stop := m.follow()
+		began := time.Now()
+		for i := range 140 {
+			m.put("acme", fmt.Sprint("k", i%3), fmt.Sprintf(`"%d%s"`, i, strings.Repeat(" ", 100<<10)))
+			m.write("acme", &pb.Op{Key: fmt.Sprint("k", i%5)}, &pb.Op{Key: fmt.Sprint("once", i), Value: []byte("1")})
+			m.put("acme-2", "k", fmt.Sprint(i))
+			if i == 45 {
+				quota := &pb.Tenant{Name: "acme", OwnQuota: true, MaxBytes: new(uint64(1000))}
+				m.happen(&pb.Change{Kind: pb.ChangeQuota, Tenant: "acme", Tenants: []*pb.Tenant{quota}})
+			}
+			time.Sleep(time.Second)
+		}
+		stop()
+		digests := 0
+		for _, name := range m.files() {
+			file, _ := folder.Describe(m.dir, name)
+			r, _ := file.Open()
+			if digest, _ := r.Digest("acme"); digest != nil {
+				digests++
+			}
+			r.Close()
+		}
+		if digests < 2 {
+			m.Errorf("%d files have a digest", digests)
+		}
+		for at := range m.between(began, began.Add(140*time.Second), 20) {
+			m.has(at)
+		}
+		if told := m.versions("acme", "once70"); len(told) != 1 || told[0] != "142=1 by shop" {
+			m.Errorf("the history is %q", told)
+		}
+	})
+}
+
 func TestAGapIsRefusedOnlyForTheTenantsThatChangedInIt(t *testing.T) {
 	story(t, func(m *model) {
 		m.create("quiet")

@@ -3,6 +3,7 @@ package past
 import (
 	"bytes"
 	"fmt"
+	"math"
 
 	"tidewell.dev/homeport/internal/operate/archive"
 	"tidewell.dev/homeport/internal/operate/archive/event"
@@ -72,6 +73,8 @@ type history struct {
 	owed  uint64
 	found []byte
 }
+
+func (h *history) needsEachWriteAfter() int64 { return math.MinInt64 }
 
 func (h *history) event(e *event.Event) error {
 	if err := h.endCopy(); err != nil {

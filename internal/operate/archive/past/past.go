@@ -181,17 +181,18 @@ type visitor interface {
 	record(event.Record) error
 	// hole takes the time through which all that came before it is whole.
 	hole(h *folder.Hole, after int64) error
+	// needsEachWriteAfter returns a time. A digest will do for writes that are none of them later.
+	needsEachWriteAfter() int64
 }
 
 var errEnough = errors.New("nothing later is needed")
 
 // visit reads a tenant from some of the generation's links.
 func visit(links []link, tenant string, v visitor) error {
-	take := func(lines []byte) error { return visitLines(tenant, lines, v) }
 	for _, l := range links {
 		err := error(l.hole)
 		if l.reader != nil {
-			err = l.reader.Read(tenant, take)
+			err = visitFile(l.reader, tenant, v)
 		}
 		if hole, isHole := errors.AsType[*folder.Hole](err); isHole {
 			err = v.hole(hole, l.after)
@@ -204,6 +205,18 @@ func visit(links []link, tenant string, v visitor) error {
 		}
 	}
 	return nil
+}
+
+func visitFile(r *folder.Reader, tenant string, v visitor) error {
+	digest, err := r.Digest(tenant)
+	if err != nil {
+		return err
+	}
+	first, _, _ := bytes.Cut(digest, []byte("\n"))
+	if e, _, _ := event.Parse(tenant, first); e != nil && e.Time() <= v.needsEachWriteAfter() {
+		return visitLines(tenant, digest, v)
+	}
+	return r.Read(tenant, func(lines []byte) error { return visitLines(tenant, lines, v) })
 }
 
 func visitLines(tenant string, lines []byte, v visitor) error {

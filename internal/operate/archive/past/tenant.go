@@ -39,7 +39,7 @@ func (t *tenantAt) event(e *event.Event) error {
 		t.owed = 0
 	}
 	switch e.Kind {
-	case pb.ChangeWrite, pb.ChangeErased:
+	case pb.ChangeWrite, pb.ChangeErased, event.KindDigest:
 		return t.write(e)
 	case pb.ChangeReset, pb.ChangeDeleted:
 		return t.renew(e)
@@ -63,11 +63,11 @@ func (t *tenantAt) event(e *event.Event) error {
 
 func (t *tenantAt) write(e *event.Event) error {
 	// After a hole, the same seq in another epoch could be that of another tenant of the name.
-	follows := t.settings != nil && e.Seq == t.point.Seq+1 && (t.doubt == nil || e.Epoch == t.point.Epoch)
+	follows := t.settings != nil && e.FirstSeq() == t.point.Seq+1 && (t.doubt == nil || e.Epoch == t.point.Epoch)
 	if follows {
 		t.passed, t.doubt = cmp.Or(t.doubt, t.passed), nil
 	} else {
-		t.broken = cmp.Or(t.broken, t.doubt, fmt.Errorf("it lacks writes before seq %d", e.Seq))
+		t.broken = cmp.Or(t.broken, t.doubt, fmt.Errorf("it lacks writes before seq %d", e.FirstSeq()))
 	}
 	switch {
 	case e.Time() > t.at:
@@ -114,6 +114,8 @@ func gap(wholeUntil int64, until string) error {
 	}
 	return fmt.Errorf("it is in a gap, which lasts from after %s %s", Spell(wholeUntil), until)
 }
+
+func (t *tenantAt) needsEachWriteAfter() int64 { return t.at }
 
 func (t *tenantAt) end() error {
 	t.ended = true
