@@ -151,7 +151,7 @@ func (c *Client) Send(spec Call) {
 		k.poll = request.CloneVT()
 	}
 	k.needsLink = request.GetCommit().MayAwaitOtherRegion() || request.GetCreateTenant() != nil ||
-		request.GetSetQuota() != nil
+		request.GetSetQuota() != nil || request.Traits().Has(pb.Defining)
 	if c.config.Gateway {
 		k.traits.roams = roamsAtGateway(request, k.traits)
 	}

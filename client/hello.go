@@ -43,6 +43,8 @@ func (n *node) objectionToOldRelease(k *call) *pb.Error {
 	case request.Traits().Has(pb.AtOwner | pb.AtMoment):
 		return pb.Errorf(pb.Code_CODE_INVALID,
 			"%s is of a release before 0.3.0, and would ignore latest or snapshot; upgrade it", n.address)
+	case list.GetIndex() != "" || len(request.GetCreateTenant().GetIndexes()) > 0:
+		return pb.Errorf(pb.Code_CODE_INVALID, "%s is of a release before 0.3.0, and would ignore an index; upgrade it", n.address)
 	case mayBeGateway && k.onlyIn != 0 && !k.checked && free.roams && !free.diagnostic:
 		return pb.Errorf(pb.Code_CODE_UNAVAILABLE,
 			"%s may be a gateway of a release before 0.3.0, which keeps no call in one region; upgrade it", n.address)

@@ -43,7 +43,7 @@ In an incident, start with "homeport status": it says what is wrong and what to 
 
 	group(root, "Read and write:",
 		data.GetCommand(), data.PutCommand(), data.DeleteCommand(), data.AddCommand(), data.MergeCommand(), data.CommitCommand(),
-		data.NextCommand(), data.ListCommand(), data.ChangesCommand(), data.LogCommand(), backup.ImportCommand(), backup.ExportCommand())
+		data.NextCommand(), data.ListCommand(), data.IndexCommand(), data.ChangesCommand(), data.LogCommand(), backup.ImportCommand(), backup.ExportCommand())
 
 	group(root, "Measure and check it:",
 		lab.BenchCommand(), lab.RecordCommand(), lab.CheckCommand())

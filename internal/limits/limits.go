@@ -31,6 +31,18 @@ const (
 	InspectedBytes = CommitBytes // of the documents that it looks into, each counted once
 )
 
+// What a tenant's indexes may hold.
+const (
+	Indexes     = 8
+	IndexFields = 4
+	// IndexedBytes is what a record's values in one index may take: the bytes of strings, and the digits of numbers.
+	IndexedBytes = 512
+	// CommitIndexBytes bounds the rows that one commit removes and adds.
+	CommitIndexBytes = 4 << 20
+	// IndexQueryBytes bounds each of a query's eq, start and end, and its cursor.
+	IndexQueryBytes = 4 << 10
+)
+
 // What one page may hold. A page takes at least one item, however large.
 const (
 	PageItems        = 1000

@@ -430,7 +430,11 @@ type Tenant struct {
 	// None of its sequences has given a higher number. Only a read with latest fills it, from feature level 4 on.
 	Numbers *uint64 `protobuf:"varint,16,opt,name=numbers,proto3,oneof" json:"numbers,omitempty"`
 	// The region that answered may have been taken over, so this may be of any age.
-	Unconfirmed   bool `protobuf:"varint,40,opt,name=unconfirmed,proto3" json:"unconfirmed,omitempty"`
+	Unconfirmed bool `protobuf:"varint,40,opt,name=unconfirmed,proto3" json:"unconfirmed,omitempty"`
+	// Its indexes, in the order of their names. GetTenant and ListTenants fill it.
+	Indexes []*Index `protobuf:"bytes,41,rep,name=indexes,proto3" json:"indexes,omitempty"`
+	// What their rows take. With bytes, it counts toward the quota.
+	IndexBytes    uint64 `protobuf:"varint,42,opt,name=index_bytes,json=indexBytes,proto3" json:"index_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -584,6 +588,20 @@ func (x *Tenant) GetUnconfirmed() bool {
 	return false
 }
 
+func (x *Tenant) GetIndexes() []*Index {
+	if x != nil {
+		return x.Indexes
+	}
+	return nil
+}
+
+func (x *Tenant) GetIndexBytes() uint64 {
+	if x != nil {
+		return x.IndexBytes
+	}
+	return 0
+}
+
 // SetQuotaRequest is answered with the Tenant.
 type SetQuotaRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -656,6 +674,437 @@ func (x *SetQuotaRequest) GetEpoch() uint64 {
 	return 0
 }
 
+// IndexDefinition says which records are in an index. One is if its key has the prefix, and it has a string, a number,
+// true, false or null in every field.
+type IndexDefinition struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Prefix string                 `protobuf:"bytes,1,opt,name=prefix,proto3" json:"prefix,omitempty"`
+	// One to four JSON Pointers (RFC 6901).
+	Fields []string `protobuf:"bytes,2,rep,name=fields,proto3" json:"fields,omitempty"`
+	// A write is refused if two records would then have the same values in all the fields.
+	Unique        bool `protobuf:"varint,3,opt,name=unique,proto3" json:"unique,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *IndexDefinition) Reset() {
+	*x = IndexDefinition{}
+	mi := &file_homeportv1_data_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *IndexDefinition) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*IndexDefinition) ProtoMessage() {}
+
+func (x *IndexDefinition) ProtoReflect() protoreflect.Message {
+	mi := &file_homeportv1_data_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use IndexDefinition.ProtoReflect.Descriptor instead.
+func (*IndexDefinition) Descriptor() ([]byte, []int) {
+	return file_homeportv1_data_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *IndexDefinition) GetPrefix() string {
+	if x != nil {
+		return x.Prefix
+	}
+	return ""
+}
+
+func (x *IndexDefinition) GetFields() []string {
+	if x != nil {
+		return x.Fields
+	}
+	return nil
+}
+
+func (x *IndexDefinition) GetUnique() bool {
+	if x != nil {
+		return x.Unique
+	}
+	return false
+}
+
+type NamedIndex struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Definition    *IndexDefinition       `protobuf:"bytes,2,opt,name=definition,proto3" json:"definition,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NamedIndex) Reset() {
+	*x = NamedIndex{}
+	mi := &file_homeportv1_data_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NamedIndex) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NamedIndex) ProtoMessage() {}
+
+func (x *NamedIndex) ProtoReflect() protoreflect.Message {
+	mi := &file_homeportv1_data_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NamedIndex.ProtoReflect.Descriptor instead.
+func (*NamedIndex) Descriptor() ([]byte, []int) {
+	return file_homeportv1_data_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *NamedIndex) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *NamedIndex) GetDefinition() *IndexDefinition {
+	if x != nil {
+		return x.Definition
+	}
+	return nil
+}
+
+type Index struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// As in its definition.
+	Prefix string   `protobuf:"bytes,2,opt,name=prefix,proto3" json:"prefix,omitempty"`
+	Fields []string `protobuf:"bytes,3,rep,name=fields,proto3" json:"fields,omitempty"`
+	Unique bool     `protobuf:"varint,4,opt,name=unique,proto3" json:"unique,omitempty"`
+	// "building", "ready" or "failed".
+	State string `protobuf:"bytes,5,opt,name=state,proto3" json:"state,omitempty"`
+	// If it has failed: why, and up to 20 of the records that are to blame.
+	Detail        string   `protobuf:"bytes,6,opt,name=detail,proto3" json:"detail,omitempty"`
+	Keys          []string `protobuf:"bytes,7,rep,name=keys,proto3" json:"keys,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Index) Reset() {
+	*x = Index{}
+	mi := &file_homeportv1_data_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Index) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Index) ProtoMessage() {}
+
+func (x *Index) ProtoReflect() protoreflect.Message {
+	mi := &file_homeportv1_data_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Index.ProtoReflect.Descriptor instead.
+func (*Index) Descriptor() ([]byte, []int) {
+	return file_homeportv1_data_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Index) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Index) GetPrefix() string {
+	if x != nil {
+		return x.Prefix
+	}
+	return ""
+}
+
+func (x *Index) GetFields() []string {
+	if x != nil {
+		return x.Fields
+	}
+	return nil
+}
+
+func (x *Index) GetUnique() bool {
+	if x != nil {
+		return x.Unique
+	}
+	return false
+}
+
+func (x *Index) GetState() string {
+	if x != nil {
+		return x.State
+	}
+	return ""
+}
+
+func (x *Index) GetDetail() string {
+	if x != nil {
+		return x.Detail
+	}
+	return ""
+}
+
+func (x *Index) GetKeys() []string {
+	if x != nil {
+		return x.Keys
+	}
+	return nil
+}
+
+// Indexes is how HTTP lists a tenant's. They fit one page, so there is never a next.
+type Indexes struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Items         []*Index               `protobuf:"bytes,1,rep,name=items,proto3" json:"items,omitempty"`
+	Next          string                 `protobuf:"bytes,2,opt,name=next,proto3" json:"next,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Indexes) Reset() {
+	*x = Indexes{}
+	mi := &file_homeportv1_data_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Indexes) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Indexes) ProtoMessage() {}
+
+func (x *Indexes) ProtoReflect() protoreflect.Message {
+	mi := &file_homeportv1_data_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Indexes.ProtoReflect.Descriptor instead.
+func (*Indexes) Descriptor() ([]byte, []int) {
+	return file_homeportv1_data_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Indexes) GetItems() []*Index {
+	if x != nil {
+		return x.Items
+	}
+	return nil
+}
+
+func (x *Indexes) GetNext() string {
+	if x != nil {
+		return x.Next
+	}
+	return ""
+}
+
+// PutIndexRequest defines an index, which is then built while writes go on. A repeat changes nothing. Like a deletion, it is
+// answered once no automatic failover can undo it.
+type PutIndexRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Tenant        string                 `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	Name          string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	Definition    *IndexDefinition       `protobuf:"bytes,3,opt,name=definition,proto3" json:"definition,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PutIndexRequest) Reset() {
+	*x = PutIndexRequest{}
+	mi := &file_homeportv1_data_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PutIndexRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PutIndexRequest) ProtoMessage() {}
+
+func (x *PutIndexRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_homeportv1_data_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PutIndexRequest.ProtoReflect.Descriptor instead.
+func (*PutIndexRequest) Descriptor() ([]byte, []int) {
+	return file_homeportv1_data_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *PutIndexRequest) GetTenant() string {
+	if x != nil {
+		return x.Tenant
+	}
+	return ""
+}
+
+func (x *PutIndexRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *PutIndexRequest) GetDefinition() *IndexDefinition {
+	if x != nil {
+		return x.Definition
+	}
+	return nil
+}
+
+type PutIndexResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Index         *Index                 `protobuf:"bytes,1,opt,name=index,proto3" json:"index,omitempty"`
+	Created       bool                   `protobuf:"varint,2,opt,name=created,proto3" json:"created,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PutIndexResponse) Reset() {
+	*x = PutIndexResponse{}
+	mi := &file_homeportv1_data_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PutIndexResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PutIndexResponse) ProtoMessage() {}
+
+func (x *PutIndexResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_homeportv1_data_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PutIndexResponse.ProtoReflect.Descriptor instead.
+func (*PutIndexResponse) Descriptor() ([]byte, []int) {
+	return file_homeportv1_data_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *PutIndexResponse) GetIndex() *Index {
+	if x != nil {
+		return x.Index
+	}
+	return nil
+}
+
+func (x *PutIndexResponse) GetCreated() bool {
+	if x != nil {
+		return x.Created
+	}
+	return false
+}
+
+// DeleteIndexRequest succeeds whether or not the index exists.
+type DeleteIndexRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Tenant        string                 `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	Name          string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DeleteIndexRequest) Reset() {
+	*x = DeleteIndexRequest{}
+	mi := &file_homeportv1_data_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DeleteIndexRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DeleteIndexRequest) ProtoMessage() {}
+
+func (x *DeleteIndexRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_homeportv1_data_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DeleteIndexRequest.ProtoReflect.Descriptor instead.
+func (*DeleteIndexRequest) Descriptor() ([]byte, []int) {
+	return file_homeportv1_data_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *DeleteIndexRequest) GetTenant() string {
+	if x != nil {
+		return x.Tenant
+	}
+	return ""
+}
+
+func (x *DeleteIndexRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
 type EpochChange struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Epoch uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
@@ -671,7 +1120,7 @@ type EpochChange struct {
 
 func (x *EpochChange) Reset() {
 	*x = EpochChange{}
-	mi := &file_homeportv1_data_proto_msgTypes[4]
+	mi := &file_homeportv1_data_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -683,7 +1132,7 @@ func (x *EpochChange) String() string {
 func (*EpochChange) ProtoMessage() {}
 
 func (x *EpochChange) ProtoReflect() protoreflect.Message {
-	mi := &file_homeportv1_data_proto_msgTypes[4]
+	mi := &file_homeportv1_data_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -696,7 +1145,7 @@ func (x *EpochChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EpochChange.ProtoReflect.Descriptor instead.
 func (*EpochChange) Descriptor() ([]byte, []int) {
-	return file_homeportv1_data_proto_rawDescGZIP(), []int{4}
+	return file_homeportv1_data_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *EpochChange) GetEpoch() uint64 {
@@ -753,13 +1202,15 @@ type CreateTenantRequest struct {
 	UnlessDeleted bool `protobuf:"varint,95,opt,name=unless_deleted,json=unlessDeleted,proto3" json:"unless_deleted,omitempty"`
 	// For a restore: it is refused with CODE_CONFLICT while a region that was taken over has yet to say what it deleted.
 	UnlessRegionAway bool `protobuf:"varint,96,opt,name=unless_region_away,json=unlessRegionAway,proto3" json:"unless_region_away,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Each is then defined as by PutIndex, whether or not the tenant is new. If one is refused, the tenant still exists.
+	Indexes       []*NamedIndex `protobuf:"bytes,40,rep,name=indexes,proto3" json:"indexes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CreateTenantRequest) Reset() {
 	*x = CreateTenantRequest{}
-	mi := &file_homeportv1_data_proto_msgTypes[5]
+	mi := &file_homeportv1_data_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -771,7 +1222,7 @@ func (x *CreateTenantRequest) String() string {
 func (*CreateTenantRequest) ProtoMessage() {}
 
 func (x *CreateTenantRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_homeportv1_data_proto_msgTypes[5]
+	mi := &file_homeportv1_data_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -784,7 +1235,7 @@ func (x *CreateTenantRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateTenantRequest.ProtoReflect.Descriptor instead.
 func (*CreateTenantRequest) Descriptor() ([]byte, []int) {
-	return file_homeportv1_data_proto_rawDescGZIP(), []int{5}
+	return file_homeportv1_data_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *CreateTenantRequest) GetTenant() string {
@@ -843,6 +1294,13 @@ func (x *CreateTenantRequest) GetUnlessRegionAway() bool {
 	return false
 }
 
+func (x *CreateTenantRequest) GetIndexes() []*NamedIndex {
+	if x != nil {
+		return x.Indexes
+	}
+	return nil
+}
+
 type CreateTenantResponse struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Tenant  *Tenant                `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
@@ -855,7 +1313,7 @@ type CreateTenantResponse struct {
 
 func (x *CreateTenantResponse) Reset() {
 	*x = CreateTenantResponse{}
-	mi := &file_homeportv1_data_proto_msgTypes[6]
+	mi := &file_homeportv1_data_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -867,7 +1325,7 @@ func (x *CreateTenantResponse) String() string {
 func (*CreateTenantResponse) ProtoMessage() {}
 
 func (x *CreateTenantResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_homeportv1_data_proto_msgTypes[6]
+	mi := &file_homeportv1_data_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -880,7 +1338,7 @@ func (x *CreateTenantResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateTenantResponse.ProtoReflect.Descriptor instead.
 func (*CreateTenantResponse) Descriptor() ([]byte, []int) {
-	return file_homeportv1_data_proto_rawDescGZIP(), []int{6}
+	return file_homeportv1_data_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *CreateTenantResponse) GetTenant() *Tenant {
@@ -922,7 +1380,7 @@ type GetTenantRequest struct {
 
 func (x *GetTenantRequest) Reset() {
 	*x = GetTenantRequest{}
-	mi := &file_homeportv1_data_proto_msgTypes[7]
+	mi := &file_homeportv1_data_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -934,7 +1392,7 @@ func (x *GetTenantRequest) String() string {
 func (*GetTenantRequest) ProtoMessage() {}
 
 func (x *GetTenantRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_homeportv1_data_proto_msgTypes[7]
+	mi := &file_homeportv1_data_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -947,7 +1405,7 @@ func (x *GetTenantRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTenantRequest.ProtoReflect.Descriptor instead.
 func (*GetTenantRequest) Descriptor() ([]byte, []int) {
-	return file_homeportv1_data_proto_rawDescGZIP(), []int{7}
+	return file_homeportv1_data_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *GetTenantRequest) GetTenant() string {
@@ -1010,7 +1468,7 @@ type Op struct {
 
 func (x *Op) Reset() {
 	*x = Op{}
-	mi := &file_homeportv1_data_proto_msgTypes[8]
+	mi := &file_homeportv1_data_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1022,7 +1480,7 @@ func (x *Op) String() string {
 func (*Op) ProtoMessage() {}
 
 func (x *Op) ProtoReflect() protoreflect.Message {
-	mi := &file_homeportv1_data_proto_msgTypes[8]
+	mi := &file_homeportv1_data_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1035,7 +1493,7 @@ func (x *Op) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Op.ProtoReflect.Descriptor instead.
 func (*Op) Descriptor() ([]byte, []int) {
-	return file_homeportv1_data_proto_rawDescGZIP(), []int{8}
+	return file_homeportv1_data_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Op) GetKey() string {
@@ -1118,7 +1576,7 @@ type Next struct {
 
 func (x *Next) Reset() {
 	*x = Next{}
-	mi := &file_homeportv1_data_proto_msgTypes[9]
+	mi := &file_homeportv1_data_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1130,7 +1588,7 @@ func (x *Next) String() string {
 func (*Next) ProtoMessage() {}
 
 func (x *Next) ProtoReflect() protoreflect.Message {
-	mi := &file_homeportv1_data_proto_msgTypes[9]
+	mi := &file_homeportv1_data_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1143,7 +1601,7 @@ func (x *Next) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Next.ProtoReflect.Descriptor instead.
 func (*Next) Descriptor() ([]byte, []int) {
-	return file_homeportv1_data_proto_rawDescGZIP(), []int{9}
+	return file_homeportv1_data_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Next) GetSequence() string {
@@ -1189,7 +1647,7 @@ type Add struct {
 
 func (x *Add) Reset() {
 	*x = Add{}
-	mi := &file_homeportv1_data_proto_msgTypes[10]
+	mi := &file_homeportv1_data_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1201,7 +1659,7 @@ func (x *Add) String() string {
 func (*Add) ProtoMessage() {}
 
 func (x *Add) ProtoReflect() protoreflect.Message {
-	mi := &file_homeportv1_data_proto_msgTypes[10]
+	mi := &file_homeportv1_data_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1214,7 +1672,7 @@ func (x *Add) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Add.ProtoReflect.Descriptor instead.
 func (*Add) Descriptor() ([]byte, []int) {
-	return file_homeportv1_data_proto_rawDescGZIP(), []int{10}
+	return file_homeportv1_data_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Add) GetPath() string {
@@ -1255,7 +1713,7 @@ type OpResult struct {
 
 func (x *OpResult) Reset() {
 	*x = OpResult{}
-	mi := &file_homeportv1_data_proto_msgTypes[11]
+	mi := &file_homeportv1_data_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1267,7 +1725,7 @@ func (x *OpResult) String() string {
 func (*OpResult) ProtoMessage() {}
 
 func (x *OpResult) ProtoReflect() protoreflect.Message {
-	mi := &file_homeportv1_data_proto_msgTypes[11]
+	mi := &file_homeportv1_data_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1280,7 +1738,7 @@ func (x *OpResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpResult.ProtoReflect.Descriptor instead.
 func (*OpResult) Descriptor() ([]byte, []int) {
-	return file_homeportv1_data_proto_rawDescGZIP(), []int{11}
+	return file_homeportv1_data_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *OpResult) GetValue() int64 {
@@ -1311,7 +1769,7 @@ type CommitRequest struct {
 
 func (x *CommitRequest) Reset() {
 	*x = CommitRequest{}
-	mi := &file_homeportv1_data_proto_msgTypes[12]
+	mi := &file_homeportv1_data_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1323,7 +1781,7 @@ func (x *CommitRequest) String() string {
 func (*CommitRequest) ProtoMessage() {}
 
 func (x *CommitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_homeportv1_data_proto_msgTypes[12]
+	mi := &file_homeportv1_data_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1336,7 +1794,7 @@ func (x *CommitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitRequest.ProtoReflect.Descriptor instead.
 func (*CommitRequest) Descriptor() ([]byte, []int) {
-	return file_homeportv1_data_proto_rawDescGZIP(), []int{12}
+	return file_homeportv1_data_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *CommitRequest) GetTenant() string {
@@ -1406,7 +1864,7 @@ type CommitResponse struct {
 
 func (x *CommitResponse) Reset() {
 	*x = CommitResponse{}
-	mi := &file_homeportv1_data_proto_msgTypes[13]
+	mi := &file_homeportv1_data_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1418,7 +1876,7 @@ func (x *CommitResponse) String() string {
 func (*CommitResponse) ProtoMessage() {}
 
 func (x *CommitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_homeportv1_data_proto_msgTypes[13]
+	mi := &file_homeportv1_data_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1431,7 +1889,7 @@ func (x *CommitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitResponse.ProtoReflect.Descriptor instead.
 func (*CommitResponse) Descriptor() ([]byte, []int) {
-	return file_homeportv1_data_proto_rawDescGZIP(), []int{13}
+	return file_homeportv1_data_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *CommitResponse) GetToken() string {
@@ -1492,7 +1950,7 @@ type GetRequest struct {
 
 func (x *GetRequest) Reset() {
 	*x = GetRequest{}
-	mi := &file_homeportv1_data_proto_msgTypes[14]
+	mi := &file_homeportv1_data_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1504,7 +1962,7 @@ func (x *GetRequest) String() string {
 func (*GetRequest) ProtoMessage() {}
 
 func (x *GetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_homeportv1_data_proto_msgTypes[14]
+	mi := &file_homeportv1_data_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1517,7 +1975,7 @@ func (x *GetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRequest.ProtoReflect.Descriptor instead.
 func (*GetRequest) Descriptor() ([]byte, []int) {
-	return file_homeportv1_data_proto_rawDescGZIP(), []int{14}
+	return file_homeportv1_data_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *GetRequest) GetTenant() string {
@@ -1572,7 +2030,7 @@ type GetResponse struct {
 
 func (x *GetResponse) Reset() {
 	*x = GetResponse{}
-	mi := &file_homeportv1_data_proto_msgTypes[15]
+	mi := &file_homeportv1_data_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1584,7 +2042,7 @@ func (x *GetResponse) String() string {
 func (*GetResponse) ProtoMessage() {}
 
 func (x *GetResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_homeportv1_data_proto_msgTypes[15]
+	mi := &file_homeportv1_data_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1597,7 +2055,7 @@ func (x *GetResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetResponse.ProtoReflect.Descriptor instead.
 func (*GetResponse) Descriptor() ([]byte, []int) {
-	return file_homeportv1_data_proto_rawDescGZIP(), []int{15}
+	return file_homeportv1_data_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *GetResponse) GetValue() []byte {
@@ -1657,7 +2115,7 @@ type GetManyRequest struct {
 
 func (x *GetManyRequest) Reset() {
 	*x = GetManyRequest{}
-	mi := &file_homeportv1_data_proto_msgTypes[16]
+	mi := &file_homeportv1_data_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1669,7 +2127,7 @@ func (x *GetManyRequest) String() string {
 func (*GetManyRequest) ProtoMessage() {}
 
 func (x *GetManyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_homeportv1_data_proto_msgTypes[16]
+	mi := &file_homeportv1_data_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1682,7 +2140,7 @@ func (x *GetManyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetManyRequest.ProtoReflect.Descriptor instead.
 func (*GetManyRequest) Descriptor() ([]byte, []int) {
-	return file_homeportv1_data_proto_rawDescGZIP(), []int{16}
+	return file_homeportv1_data_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *GetManyRequest) GetTenant() string {
@@ -1736,7 +2194,7 @@ type GetManyResponse struct {
 
 func (x *GetManyResponse) Reset() {
 	*x = GetManyResponse{}
-	mi := &file_homeportv1_data_proto_msgTypes[17]
+	mi := &file_homeportv1_data_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1748,7 +2206,7 @@ func (x *GetManyResponse) String() string {
 func (*GetManyResponse) ProtoMessage() {}
 
 func (x *GetManyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_homeportv1_data_proto_msgTypes[17]
+	mi := &file_homeportv1_data_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1761,7 +2219,7 @@ func (x *GetManyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetManyResponse.ProtoReflect.Descriptor instead.
 func (*GetManyResponse) Descriptor() ([]byte, []int) {
-	return file_homeportv1_data_proto_rawDescGZIP(), []int{17}
+	return file_homeportv1_data_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *GetManyResponse) GetItems() []*Record {
@@ -1823,7 +2281,7 @@ type SnapshotRequest struct {
 
 func (x *SnapshotRequest) Reset() {
 	*x = SnapshotRequest{}
-	mi := &file_homeportv1_data_proto_msgTypes[18]
+	mi := &file_homeportv1_data_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1835,7 +2293,7 @@ func (x *SnapshotRequest) String() string {
 func (*SnapshotRequest) ProtoMessage() {}
 
 func (x *SnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_homeportv1_data_proto_msgTypes[18]
+	mi := &file_homeportv1_data_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1848,7 +2306,7 @@ func (x *SnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotRequest.ProtoReflect.Descriptor instead.
 func (*SnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_homeportv1_data_proto_rawDescGZIP(), []int{18}
+	return file_homeportv1_data_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *SnapshotRequest) GetTenant() string {
@@ -1928,7 +2386,7 @@ type SnapshotResponse struct {
 
 func (x *SnapshotResponse) Reset() {
 	*x = SnapshotResponse{}
-	mi := &file_homeportv1_data_proto_msgTypes[19]
+	mi := &file_homeportv1_data_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1940,7 +2398,7 @@ func (x *SnapshotResponse) String() string {
 func (*SnapshotResponse) ProtoMessage() {}
 
 func (x *SnapshotResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_homeportv1_data_proto_msgTypes[19]
+	mi := &file_homeportv1_data_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1953,7 +2411,7 @@ func (x *SnapshotResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotResponse.ProtoReflect.Descriptor instead.
 func (*SnapshotResponse) Descriptor() ([]byte, []int) {
-	return file_homeportv1_data_proto_rawDescGZIP(), []int{19}
+	return file_homeportv1_data_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *SnapshotResponse) GetOps() []*Op {
@@ -2029,14 +2487,19 @@ type ListRequest struct {
 	// As in GetRequest. In a snapshot it holds for the first page.
 	Latest bool `protobuf:"varint,10,opt,name=latest,proto3" json:"latest,omitempty"`
 	// All the pages are as of one write. A cursor that was left too long is refused as trimmed.
-	Snapshot      bool `protobuf:"varint,11,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
+	Snapshot bool `protobuf:"varint,11,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
+	// List the records of this index, in the order of its fields and then of their keys. There is then no prefix, and start
+	// and end are JSON values of the first field that eq leaves out.
+	Index *string `protobuf:"bytes,40,opt,name=index,proto3,oneof" json:"index,omitempty"`
+	// With an index: a JSON array of the values of its first fields, such as ["open"].
+	Eq            *string `protobuf:"bytes,41,opt,name=eq,proto3,oneof" json:"eq,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ListRequest) Reset() {
 	*x = ListRequest{}
-	mi := &file_homeportv1_data_proto_msgTypes[20]
+	mi := &file_homeportv1_data_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2048,7 +2511,7 @@ func (x *ListRequest) String() string {
 func (*ListRequest) ProtoMessage() {}
 
 func (x *ListRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_homeportv1_data_proto_msgTypes[20]
+	mi := &file_homeportv1_data_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2061,7 +2524,7 @@ func (x *ListRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRequest.ProtoReflect.Descriptor instead.
 func (*ListRequest) Descriptor() ([]byte, []int) {
-	return file_homeportv1_data_proto_rawDescGZIP(), []int{20}
+	return file_homeportv1_data_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ListRequest) GetTenant() string {
@@ -2141,6 +2604,20 @@ func (x *ListRequest) GetSnapshot() bool {
 	return false
 }
 
+func (x *ListRequest) GetIndex() string {
+	if x != nil && x.Index != nil {
+		return *x.Index
+	}
+	return ""
+}
+
+func (x *ListRequest) GetEq() string {
+	if x != nil && x.Eq != nil {
+		return *x.Eq
+	}
+	return ""
+}
+
 type Record struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Key   string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
@@ -2154,7 +2631,7 @@ type Record struct {
 
 func (x *Record) Reset() {
 	*x = Record{}
-	mi := &file_homeportv1_data_proto_msgTypes[21]
+	mi := &file_homeportv1_data_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2166,7 +2643,7 @@ func (x *Record) String() string {
 func (*Record) ProtoMessage() {}
 
 func (x *Record) ProtoReflect() protoreflect.Message {
-	mi := &file_homeportv1_data_proto_msgTypes[21]
+	mi := &file_homeportv1_data_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2179,7 +2656,7 @@ func (x *Record) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Record.ProtoReflect.Descriptor instead.
 func (*Record) Descriptor() ([]byte, []int) {
-	return file_homeportv1_data_proto_rawDescGZIP(), []int{21}
+	return file_homeportv1_data_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Record) GetKey() string {
@@ -2226,7 +2703,7 @@ type ListResponse struct {
 
 func (x *ListResponse) Reset() {
 	*x = ListResponse{}
-	mi := &file_homeportv1_data_proto_msgTypes[22]
+	mi := &file_homeportv1_data_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2238,7 +2715,7 @@ func (x *ListResponse) String() string {
 func (*ListResponse) ProtoMessage() {}
 
 func (x *ListResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_homeportv1_data_proto_msgTypes[22]
+	mi := &file_homeportv1_data_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2251,7 +2728,7 @@ func (x *ListResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListResponse.ProtoReflect.Descriptor instead.
 func (*ListResponse) Descriptor() ([]byte, []int) {
-	return file_homeportv1_data_proto_rawDescGZIP(), []int{22}
+	return file_homeportv1_data_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ListResponse) GetItems() []*Record {
@@ -2315,7 +2792,7 @@ type ReadLogRequest struct {
 
 func (x *ReadLogRequest) Reset() {
 	*x = ReadLogRequest{}
-	mi := &file_homeportv1_data_proto_msgTypes[23]
+	mi := &file_homeportv1_data_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2327,7 +2804,7 @@ func (x *ReadLogRequest) String() string {
 func (*ReadLogRequest) ProtoMessage() {}
 
 func (x *ReadLogRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_homeportv1_data_proto_msgTypes[23]
+	mi := &file_homeportv1_data_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2340,7 +2817,7 @@ func (x *ReadLogRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadLogRequest.ProtoReflect.Descriptor instead.
 func (*ReadLogRequest) Descriptor() ([]byte, []int) {
-	return file_homeportv1_data_proto_rawDescGZIP(), []int{23}
+	return file_homeportv1_data_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ReadLogRequest) GetOrigin() Region {
@@ -2400,7 +2877,7 @@ type ReadLogResponse struct {
 
 func (x *ReadLogResponse) Reset() {
 	*x = ReadLogResponse{}
-	mi := &file_homeportv1_data_proto_msgTypes[24]
+	mi := &file_homeportv1_data_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2412,7 +2889,7 @@ func (x *ReadLogResponse) String() string {
 func (*ReadLogResponse) ProtoMessage() {}
 
 func (x *ReadLogResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_homeportv1_data_proto_msgTypes[24]
+	mi := &file_homeportv1_data_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2425,7 +2902,7 @@ func (x *ReadLogResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadLogResponse.ProtoReflect.Descriptor instead.
 func (*ReadLogResponse) Descriptor() ([]byte, []int) {
-	return file_homeportv1_data_proto_rawDescGZIP(), []int{24}
+	return file_homeportv1_data_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ReadLogResponse) GetItems() []*LogEntry {
@@ -2483,7 +2960,7 @@ type LogEntry struct {
 
 func (x *LogEntry) Reset() {
 	*x = LogEntry{}
-	mi := &file_homeportv1_data_proto_msgTypes[25]
+	mi := &file_homeportv1_data_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2495,7 +2972,7 @@ func (x *LogEntry) String() string {
 func (*LogEntry) ProtoMessage() {}
 
 func (x *LogEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_homeportv1_data_proto_msgTypes[25]
+	mi := &file_homeportv1_data_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2508,7 +2985,7 @@ func (x *LogEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogEntry.ProtoReflect.Descriptor instead.
 func (*LogEntry) Descriptor() ([]byte, []int) {
-	return file_homeportv1_data_proto_rawDescGZIP(), []int{25}
+	return file_homeportv1_data_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *LogEntry) GetOffset() uint64 {
@@ -2603,7 +3080,7 @@ type RoutesRequest struct {
 
 func (x *RoutesRequest) Reset() {
 	*x = RoutesRequest{}
-	mi := &file_homeportv1_data_proto_msgTypes[26]
+	mi := &file_homeportv1_data_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2615,7 +3092,7 @@ func (x *RoutesRequest) String() string {
 func (*RoutesRequest) ProtoMessage() {}
 
 func (x *RoutesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_homeportv1_data_proto_msgTypes[26]
+	mi := &file_homeportv1_data_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2628,7 +3105,7 @@ func (x *RoutesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoutesRequest.ProtoReflect.Descriptor instead.
 func (*RoutesRequest) Descriptor() ([]byte, []int) {
-	return file_homeportv1_data_proto_rawDescGZIP(), []int{26}
+	return file_homeportv1_data_proto_rawDescGZIP(), []int{33}
 }
 
 // RoutesResponse says where this region keeps each shard. ShardOf maps a tenant to its shard.
@@ -2648,7 +3125,7 @@ type RoutesResponse struct {
 
 func (x *RoutesResponse) Reset() {
 	*x = RoutesResponse{}
-	mi := &file_homeportv1_data_proto_msgTypes[27]
+	mi := &file_homeportv1_data_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2660,7 +3137,7 @@ func (x *RoutesResponse) String() string {
 func (*RoutesResponse) ProtoMessage() {}
 
 func (x *RoutesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_homeportv1_data_proto_msgTypes[27]
+	mi := &file_homeportv1_data_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2673,7 +3150,7 @@ func (x *RoutesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoutesResponse.ProtoReflect.Descriptor instead.
 func (*RoutesResponse) Descriptor() ([]byte, []int) {
-	return file_homeportv1_data_proto_rawDescGZIP(), []int{27}
+	return file_homeportv1_data_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *RoutesResponse) GetRegion() Region {
@@ -2723,7 +3200,7 @@ type RouteNode struct {
 
 func (x *RouteNode) Reset() {
 	*x = RouteNode{}
-	mi := &file_homeportv1_data_proto_msgTypes[28]
+	mi := &file_homeportv1_data_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2735,7 +3212,7 @@ func (x *RouteNode) String() string {
 func (*RouteNode) ProtoMessage() {}
 
 func (x *RouteNode) ProtoReflect() protoreflect.Message {
-	mi := &file_homeportv1_data_proto_msgTypes[28]
+	mi := &file_homeportv1_data_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2748,7 +3225,7 @@ func (x *RouteNode) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RouteNode.ProtoReflect.Descriptor instead.
 func (*RouteNode) Descriptor() ([]byte, []int) {
-	return file_homeportv1_data_proto_rawDescGZIP(), []int{28}
+	return file_homeportv1_data_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *RouteNode) GetName() string {
@@ -2789,7 +3266,7 @@ type Route struct {
 
 func (x *Route) Reset() {
 	*x = Route{}
-	mi := &file_homeportv1_data_proto_msgTypes[29]
+	mi := &file_homeportv1_data_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2801,7 +3278,7 @@ func (x *Route) String() string {
 func (*Route) ProtoMessage() {}
 
 func (x *Route) ProtoReflect() protoreflect.Message {
-	mi := &file_homeportv1_data_proto_msgTypes[29]
+	mi := &file_homeportv1_data_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2814,7 +3291,7 @@ func (x *Route) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Route.ProtoReflect.Descriptor instead.
 func (*Route) Descriptor() ([]byte, []int) {
-	return file_homeportv1_data_proto_rawDescGZIP(), []int{29}
+	return file_homeportv1_data_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Route) GetCopies() []uint32 {
@@ -2849,7 +3326,7 @@ const file_homeportv1_data_proto_rawDesc = "" +
 	"\x02op\x18\x01 \x01(\rR\x02op\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x12\n" +
 	"\x04etag\x18\x03 \x01(\tR\x04etag\x12\x16\n" +
-	"\x06reason\x18\x04 \x01(\tR\x06reason\"\xb6\x04\n" +
+	"\x06reason\x18\x04 \x01(\tR\x06reason\"\x85\x05\n" +
 	"\x06Tenant\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12'\n" +
 	"\x04home\x18\x02 \x01(\x0e2\x13.homeport.v1.RegionR\x04home\x12)\n" +
@@ -2870,7 +3347,10 @@ const file_homeportv1_data_proto_rawDesc = "" +
 	"firstEpoch\x12\x15\n" +
 	"\x05token\x18\xac\a \x01(\tR\x05token\x12\x1d\n" +
 	"\anumbers\x18\x10 \x01(\x04H\x01R\anumbers\x88\x01\x01\x12 \n" +
-	"\vunconfirmed\x18( \x01(\bR\vunconfirmedB\f\n" +
+	"\vunconfirmed\x18( \x01(\bR\vunconfirmed\x12,\n" +
+	"\aindexes\x18) \x03(\v2\x12.homeport.v1.IndexR\aindexes\x12\x1f\n" +
+	"\vindex_bytes\x18* \x01(\x04R\n" +
+	"indexBytesB\f\n" +
 	"\n" +
 	"_max_bytesB\n" +
 	"\n" +
@@ -2882,13 +3362,46 @@ const file_homeportv1_data_proto_rawDesc = "" +
 	"\x05epoch\x18\x04 \x01(\x04R\x05epochB\f\n" +
 	"\n" +
 	"_max_bytesB\x12\n" +
-	"\x10_idempotency_key\"\x9a\x01\n" +
+	"\x10_idempotency_key\"Y\n" +
+	"\x0fIndexDefinition\x12\x16\n" +
+	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12\x16\n" +
+	"\x06fields\x18\x02 \x03(\tR\x06fields\x12\x16\n" +
+	"\x06unique\x18\x03 \x01(\bR\x06unique\"^\n" +
+	"\n" +
+	"NamedIndex\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12<\n" +
+	"\n" +
+	"definition\x18\x02 \x01(\v2\x1c.homeport.v1.IndexDefinitionR\n" +
+	"definition\"\xa5\x01\n" +
+	"\x05Index\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
+	"\x06prefix\x18\x02 \x01(\tR\x06prefix\x12\x16\n" +
+	"\x06fields\x18\x03 \x03(\tR\x06fields\x12\x16\n" +
+	"\x06unique\x18\x04 \x01(\bR\x06unique\x12\x14\n" +
+	"\x05state\x18\x05 \x01(\tR\x05state\x12\x16\n" +
+	"\x06detail\x18\x06 \x01(\tR\x06detail\x12\x12\n" +
+	"\x04keys\x18\a \x03(\tR\x04keys\"G\n" +
+	"\aIndexes\x12(\n" +
+	"\x05items\x18\x01 \x03(\v2\x12.homeport.v1.IndexR\x05items\x12\x12\n" +
+	"\x04next\x18\x02 \x01(\tR\x04next\"{\n" +
+	"\x0fPutIndexRequest\x12\x16\n" +
+	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x12\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\x12<\n" +
+	"\n" +
+	"definition\x18\x03 \x01(\v2\x1c.homeport.v1.IndexDefinitionR\n" +
+	"definition\"V\n" +
+	"\x10PutIndexResponse\x12(\n" +
+	"\x05index\x18\x01 \x01(\v2\x12.homeport.v1.IndexR\x05index\x12\x18\n" +
+	"\acreated\x18\x02 \x01(\bR\acreated\"@\n" +
+	"\x12DeleteIndexRequest\x12\x16\n" +
+	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x12\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\"\x9a\x01\n" +
 	"\vEpochChange\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12)\n" +
 	"\x05owner\x18\x02 \x01(\x0e2\x13.homeport.v1.RegionR\x05owner\x12\x1b\n" +
 	"\tafter_seq\x18\x03 \x01(\x04R\bafterSeq\x12\x14\n" +
 	"\x05cause\x18\x04 \x01(\tR\x05cause\x12\x17\n" +
-	"\aunix_ms\x18\x05 \x01(\x03R\x06unixMs\"\xc3\x02\n" +
+	"\aunix_ms\x18\x05 \x01(\x03R\x06unixMs\"\xf6\x02\n" +
 	"\x13CreateTenantRequest\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12'\n" +
 	"\x04home\x18\x02 \x01(\x0e2\x13.homeport.v1.RegionR\x04home\x12\x1f\n" +
@@ -2898,7 +3411,8 @@ const file_homeportv1_data_proto_rawDesc = "" +
 	"\brestores\x18^ \x01(\bR\brestores\x12\x17\n" +
 	"\aby_name\x18\x05 \x01(\bR\x06byName\x12%\n" +
 	"\x0eunless_deleted\x18_ \x01(\bR\runlessDeleted\x12,\n" +
-	"\x12unless_region_away\x18` \x01(\bR\x10unlessRegionAwayB\x12\n" +
+	"\x12unless_region_away\x18` \x01(\bR\x10unlessRegionAway\x121\n" +
+	"\aindexes\x18( \x03(\v2\x17.homeport.v1.NamedIndexR\aindexesB\x12\n" +
 	"\x10_idempotency_key\"\x8e\x01\n" +
 	"\x14CreateTenantResponse\x12+\n" +
 	"\x06tenant\x18\x01 \x01(\v2\x13.homeport.v1.TenantR\x06tenant\x12\x18\n" +
@@ -3004,7 +3518,7 @@ const file_homeportv1_data_proto_rawDesc = "" +
 	"\x05epoch\x18\x05 \x01(\x04R\x05epoch\x12\x10\n" +
 	"\x03seq\x18\x06 \x01(\x04R\x03seq\x12\x14\n" +
 	"\x05ahead\x18\a \x03(\tR\x05ahead\x12\x18\n" +
-	"\arecords\x18\b \x01(\x04R\arecords\"\xbb\x02\n" +
+	"\arecords\x18\b \x01(\x04R\arecords\"\xfc\x02\n" +
 	"\vListRequest\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x16\n" +
 	"\x06prefix\x18\x02 \x01(\tR\x06prefix\x12\x16\n" +
@@ -3017,10 +3531,14 @@ const file_homeportv1_data_proto_rawDesc = "" +
 	"\areverse\x18\t \x01(\bR\areverse\x12\x16\n" +
 	"\x06latest\x18\n" +
 	" \x01(\bR\x06latest\x12\x1a\n" +
-	"\bsnapshot\x18\v \x01(\bR\bsnapshotB\b\n" +
+	"\bsnapshot\x18\v \x01(\bR\bsnapshot\x12\x19\n" +
+	"\x05index\x18( \x01(\tH\x03R\x05index\x88\x01\x01\x12\x13\n" +
+	"\x02eq\x18) \x01(\tH\x04R\x02eq\x88\x01\x01B\b\n" +
 	"\x06_afterB\b\n" +
 	"\x06_startB\x06\n" +
-	"\x04_end\"\\\n" +
+	"\x04_endB\b\n" +
+	"\x06_indexB\x05\n" +
+	"\x03_eq\"\\\n" +
 	"\x06Record\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x12\n" +
@@ -3117,7 +3635,7 @@ func file_homeportv1_data_proto_rawDescGZIP() []byte {
 }
 
 var file_homeportv1_data_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_homeportv1_data_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
+var file_homeportv1_data_proto_msgTypes = make([]protoimpl.MessageInfo, 37)
 var file_homeportv1_data_proto_goTypes = []any{
 	(Region)(0),                  // 0: homeport.v1.Region
 	(Code)(0),                    // 1: homeport.v1.Code
@@ -3125,32 +3643,39 @@ var file_homeportv1_data_proto_goTypes = []any{
 	(*FailedOp)(nil),             // 3: homeport.v1.FailedOp
 	(*Tenant)(nil),               // 4: homeport.v1.Tenant
 	(*SetQuotaRequest)(nil),      // 5: homeport.v1.SetQuotaRequest
-	(*EpochChange)(nil),          // 6: homeport.v1.EpochChange
-	(*CreateTenantRequest)(nil),  // 7: homeport.v1.CreateTenantRequest
-	(*CreateTenantResponse)(nil), // 8: homeport.v1.CreateTenantResponse
-	(*GetTenantRequest)(nil),     // 9: homeport.v1.GetTenantRequest
-	(*Op)(nil),                   // 10: homeport.v1.Op
-	(*Next)(nil),                 // 11: homeport.v1.Next
-	(*Add)(nil),                  // 12: homeport.v1.Add
-	(*OpResult)(nil),             // 13: homeport.v1.OpResult
-	(*CommitRequest)(nil),        // 14: homeport.v1.CommitRequest
-	(*CommitResponse)(nil),       // 15: homeport.v1.CommitResponse
-	(*GetRequest)(nil),           // 16: homeport.v1.GetRequest
-	(*GetResponse)(nil),          // 17: homeport.v1.GetResponse
-	(*GetManyRequest)(nil),       // 18: homeport.v1.GetManyRequest
-	(*GetManyResponse)(nil),      // 19: homeport.v1.GetManyResponse
-	(*SnapshotRequest)(nil),      // 20: homeport.v1.SnapshotRequest
-	(*SnapshotResponse)(nil),     // 21: homeport.v1.SnapshotResponse
-	(*ListRequest)(nil),          // 22: homeport.v1.ListRequest
-	(*Record)(nil),               // 23: homeport.v1.Record
-	(*ListResponse)(nil),         // 24: homeport.v1.ListResponse
-	(*ReadLogRequest)(nil),       // 25: homeport.v1.ReadLogRequest
-	(*ReadLogResponse)(nil),      // 26: homeport.v1.ReadLogResponse
-	(*LogEntry)(nil),             // 27: homeport.v1.LogEntry
-	(*RoutesRequest)(nil),        // 28: homeport.v1.RoutesRequest
-	(*RoutesResponse)(nil),       // 29: homeport.v1.RoutesResponse
-	(*RouteNode)(nil),            // 30: homeport.v1.RouteNode
-	(*Route)(nil),                // 31: homeport.v1.Route
+	(*IndexDefinition)(nil),      // 6: homeport.v1.IndexDefinition
+	(*NamedIndex)(nil),           // 7: homeport.v1.NamedIndex
+	(*Index)(nil),                // 8: homeport.v1.Index
+	(*Indexes)(nil),              // 9: homeport.v1.Indexes
+	(*PutIndexRequest)(nil),      // 10: homeport.v1.PutIndexRequest
+	(*PutIndexResponse)(nil),     // 11: homeport.v1.PutIndexResponse
+	(*DeleteIndexRequest)(nil),   // 12: homeport.v1.DeleteIndexRequest
+	(*EpochChange)(nil),          // 13: homeport.v1.EpochChange
+	(*CreateTenantRequest)(nil),  // 14: homeport.v1.CreateTenantRequest
+	(*CreateTenantResponse)(nil), // 15: homeport.v1.CreateTenantResponse
+	(*GetTenantRequest)(nil),     // 16: homeport.v1.GetTenantRequest
+	(*Op)(nil),                   // 17: homeport.v1.Op
+	(*Next)(nil),                 // 18: homeport.v1.Next
+	(*Add)(nil),                  // 19: homeport.v1.Add
+	(*OpResult)(nil),             // 20: homeport.v1.OpResult
+	(*CommitRequest)(nil),        // 21: homeport.v1.CommitRequest
+	(*CommitResponse)(nil),       // 22: homeport.v1.CommitResponse
+	(*GetRequest)(nil),           // 23: homeport.v1.GetRequest
+	(*GetResponse)(nil),          // 24: homeport.v1.GetResponse
+	(*GetManyRequest)(nil),       // 25: homeport.v1.GetManyRequest
+	(*GetManyResponse)(nil),      // 26: homeport.v1.GetManyResponse
+	(*SnapshotRequest)(nil),      // 27: homeport.v1.SnapshotRequest
+	(*SnapshotResponse)(nil),     // 28: homeport.v1.SnapshotResponse
+	(*ListRequest)(nil),          // 29: homeport.v1.ListRequest
+	(*Record)(nil),               // 30: homeport.v1.Record
+	(*ListResponse)(nil),         // 31: homeport.v1.ListResponse
+	(*ReadLogRequest)(nil),       // 32: homeport.v1.ReadLogRequest
+	(*ReadLogResponse)(nil),      // 33: homeport.v1.ReadLogResponse
+	(*LogEntry)(nil),             // 34: homeport.v1.LogEntry
+	(*RoutesRequest)(nil),        // 35: homeport.v1.RoutesRequest
+	(*RoutesResponse)(nil),       // 36: homeport.v1.RoutesResponse
+	(*RouteNode)(nil),            // 37: homeport.v1.RouteNode
+	(*Route)(nil),                // 38: homeport.v1.Route
 }
 var file_homeportv1_data_proto_depIdxs = []int32{
 	1,  // 0: homeport.v1.Error.code:type_name -> homeport.v1.Code
@@ -3158,31 +3683,37 @@ var file_homeportv1_data_proto_depIdxs = []int32{
 	3,  // 2: homeport.v1.Error.failed:type_name -> homeport.v1.FailedOp
 	0,  // 3: homeport.v1.Tenant.home:type_name -> homeport.v1.Region
 	0,  // 4: homeport.v1.Tenant.owner:type_name -> homeport.v1.Region
-	6,  // 5: homeport.v1.Tenant.history:type_name -> homeport.v1.EpochChange
+	13, // 5: homeport.v1.Tenant.history:type_name -> homeport.v1.EpochChange
 	0,  // 6: homeport.v1.Tenant.first_home:type_name -> homeport.v1.Region
-	0,  // 7: homeport.v1.EpochChange.owner:type_name -> homeport.v1.Region
-	0,  // 8: homeport.v1.CreateTenantRequest.home:type_name -> homeport.v1.Region
-	4,  // 9: homeport.v1.CreateTenantResponse.tenant:type_name -> homeport.v1.Tenant
-	15, // 10: homeport.v1.CreateTenantResponse.made:type_name -> homeport.v1.CommitResponse
-	12, // 11: homeport.v1.Op.add:type_name -> homeport.v1.Add
-	11, // 12: homeport.v1.Op.next:type_name -> homeport.v1.Next
-	10, // 13: homeport.v1.CommitRequest.ops:type_name -> homeport.v1.Op
-	13, // 14: homeport.v1.CommitResponse.results:type_name -> homeport.v1.OpResult
-	23, // 15: homeport.v1.GetManyResponse.items:type_name -> homeport.v1.Record
-	10, // 16: homeport.v1.SnapshotResponse.ops:type_name -> homeport.v1.Op
-	23, // 17: homeport.v1.ListResponse.items:type_name -> homeport.v1.Record
-	0,  // 18: homeport.v1.ReadLogRequest.origin:type_name -> homeport.v1.Region
-	27, // 19: homeport.v1.ReadLogResponse.items:type_name -> homeport.v1.LogEntry
-	10, // 20: homeport.v1.LogEntry.ops:type_name -> homeport.v1.Op
-	4,  // 21: homeport.v1.LogEntry.tenants:type_name -> homeport.v1.Tenant
-	0,  // 22: homeport.v1.RoutesResponse.region:type_name -> homeport.v1.Region
-	30, // 23: homeport.v1.RoutesResponse.nodes:type_name -> homeport.v1.RouteNode
-	31, // 24: homeport.v1.RoutesResponse.shards:type_name -> homeport.v1.Route
-	25, // [25:25] is the sub-list for method output_type
-	25, // [25:25] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	8,  // 7: homeport.v1.Tenant.indexes:type_name -> homeport.v1.Index
+	6,  // 8: homeport.v1.NamedIndex.definition:type_name -> homeport.v1.IndexDefinition
+	8,  // 9: homeport.v1.Indexes.items:type_name -> homeport.v1.Index
+	6,  // 10: homeport.v1.PutIndexRequest.definition:type_name -> homeport.v1.IndexDefinition
+	8,  // 11: homeport.v1.PutIndexResponse.index:type_name -> homeport.v1.Index
+	0,  // 12: homeport.v1.EpochChange.owner:type_name -> homeport.v1.Region
+	0,  // 13: homeport.v1.CreateTenantRequest.home:type_name -> homeport.v1.Region
+	7,  // 14: homeport.v1.CreateTenantRequest.indexes:type_name -> homeport.v1.NamedIndex
+	4,  // 15: homeport.v1.CreateTenantResponse.tenant:type_name -> homeport.v1.Tenant
+	22, // 16: homeport.v1.CreateTenantResponse.made:type_name -> homeport.v1.CommitResponse
+	19, // 17: homeport.v1.Op.add:type_name -> homeport.v1.Add
+	18, // 18: homeport.v1.Op.next:type_name -> homeport.v1.Next
+	17, // 19: homeport.v1.CommitRequest.ops:type_name -> homeport.v1.Op
+	20, // 20: homeport.v1.CommitResponse.results:type_name -> homeport.v1.OpResult
+	30, // 21: homeport.v1.GetManyResponse.items:type_name -> homeport.v1.Record
+	17, // 22: homeport.v1.SnapshotResponse.ops:type_name -> homeport.v1.Op
+	30, // 23: homeport.v1.ListResponse.items:type_name -> homeport.v1.Record
+	0,  // 24: homeport.v1.ReadLogRequest.origin:type_name -> homeport.v1.Region
+	34, // 25: homeport.v1.ReadLogResponse.items:type_name -> homeport.v1.LogEntry
+	17, // 26: homeport.v1.LogEntry.ops:type_name -> homeport.v1.Op
+	4,  // 27: homeport.v1.LogEntry.tenants:type_name -> homeport.v1.Tenant
+	0,  // 28: homeport.v1.RoutesResponse.region:type_name -> homeport.v1.Region
+	37, // 29: homeport.v1.RoutesResponse.nodes:type_name -> homeport.v1.RouteNode
+	38, // 30: homeport.v1.RoutesResponse.shards:type_name -> homeport.v1.Route
+	31, // [31:31] is the sub-list for method output_type
+	31, // [31:31] is the sub-list for method input_type
+	31, // [31:31] is the sub-list for extension type_name
+	31, // [31:31] is the sub-list for extension extendee
+	0,  // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_homeportv1_data_proto_init() }
@@ -3192,24 +3723,24 @@ func file_homeportv1_data_proto_init() {
 	}
 	file_homeportv1_data_proto_msgTypes[2].OneofWrappers = []any{}
 	file_homeportv1_data_proto_msgTypes[3].OneofWrappers = []any{}
-	file_homeportv1_data_proto_msgTypes[5].OneofWrappers = []any{}
-	file_homeportv1_data_proto_msgTypes[7].OneofWrappers = []any{}
-	file_homeportv1_data_proto_msgTypes[8].OneofWrappers = []any{}
-	file_homeportv1_data_proto_msgTypes[10].OneofWrappers = []any{}
-	file_homeportv1_data_proto_msgTypes[11].OneofWrappers = []any{}
 	file_homeportv1_data_proto_msgTypes[12].OneofWrappers = []any{}
 	file_homeportv1_data_proto_msgTypes[14].OneofWrappers = []any{}
-	file_homeportv1_data_proto_msgTypes[16].OneofWrappers = []any{}
+	file_homeportv1_data_proto_msgTypes[15].OneofWrappers = []any{}
+	file_homeportv1_data_proto_msgTypes[17].OneofWrappers = []any{}
 	file_homeportv1_data_proto_msgTypes[18].OneofWrappers = []any{}
-	file_homeportv1_data_proto_msgTypes[20].OneofWrappers = []any{}
+	file_homeportv1_data_proto_msgTypes[19].OneofWrappers = []any{}
+	file_homeportv1_data_proto_msgTypes[21].OneofWrappers = []any{}
 	file_homeportv1_data_proto_msgTypes[23].OneofWrappers = []any{}
+	file_homeportv1_data_proto_msgTypes[25].OneofWrappers = []any{}
+	file_homeportv1_data_proto_msgTypes[27].OneofWrappers = []any{}
+	file_homeportv1_data_proto_msgTypes[30].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_homeportv1_data_proto_rawDesc), len(file_homeportv1_data_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   30,
+			NumMessages:   37,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

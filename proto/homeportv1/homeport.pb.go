@@ -232,6 +232,8 @@ type Request struct {
 	//	*Request_SetQuota
 	//	*Request_GetMany
 	//	*Request_Snapshot
+	//	*Request_PutIndex
+	//	*Request_DeleteIndex
 	//	*Request_Routes
 	//	*Request_ReadLog
 	//	*Request_ListTenants
@@ -431,6 +433,24 @@ func (x *Request) GetSnapshot() *SnapshotRequest {
 	if x != nil {
 		if x, ok := x.Body.(*Request_Snapshot); ok {
 			return x.Snapshot
+		}
+	}
+	return nil
+}
+
+func (x *Request) GetPutIndex() *PutIndexRequest {
+	if x != nil {
+		if x, ok := x.Body.(*Request_PutIndex); ok {
+			return x.PutIndex
+		}
+	}
+	return nil
+}
+
+func (x *Request) GetDeleteIndex() *DeleteIndexRequest {
+	if x != nil {
+		if x, ok := x.Body.(*Request_DeleteIndex); ok {
+			return x.DeleteIndex
 		}
 	}
 	return nil
@@ -765,6 +785,14 @@ type Request_Snapshot struct {
 	Snapshot *SnapshotRequest `protobuf:"bytes,27,opt,name=snapshot,proto3,oneof"`
 }
 
+type Request_PutIndex struct {
+	PutIndex *PutIndexRequest `protobuf:"bytes,60,opt,name=put_index,json=putIndex,proto3,oneof"`
+}
+
+type Request_DeleteIndex struct {
+	DeleteIndex *DeleteIndexRequest `protobuf:"bytes,61,opt,name=delete_index,json=deleteIndex,proto3,oneof"`
+}
+
 type Request_Routes struct {
 	// Of the region's shards.
 	Routes *RoutesRequest `protobuf:"bytes,16,opt,name=routes,proto3,oneof"`
@@ -914,6 +942,10 @@ func (*Request_GetMany) isRequest_Body() {}
 
 func (*Request_Snapshot) isRequest_Body() {}
 
+func (*Request_PutIndex) isRequest_Body() {}
+
+func (*Request_DeleteIndex) isRequest_Body() {}
+
 func (*Request_Routes) isRequest_Body() {}
 
 func (*Request_ReadLog) isRequest_Body() {}
@@ -996,6 +1028,7 @@ type Response struct {
 	//	*Response_Resolved
 	//	*Response_GetMany
 	//	*Response_Snapshot
+	//	*Response_PutIndex
 	//	*Response_Routes
 	//	*Response_ReadLog
 	//	*Response_ListTenants
@@ -1157,6 +1190,15 @@ func (x *Response) GetSnapshot() *SnapshotResponse {
 	if x != nil {
 		if x, ok := x.Body.(*Response_Snapshot); ok {
 			return x.Snapshot
+		}
+	}
+	return nil
+}
+
+func (x *Response) GetPutIndex() *PutIndexResponse {
+	if x != nil {
+		if x, ok := x.Body.(*Response_PutIndex); ok {
+			return x.PutIndex
 		}
 	}
 	return nil
@@ -1400,6 +1442,10 @@ type Response_Snapshot struct {
 	Snapshot *SnapshotResponse `protobuf:"bytes,27,opt,name=snapshot,proto3,oneof"`
 }
 
+type Response_PutIndex struct {
+	PutIndex *PutIndexResponse `protobuf:"bytes,60,opt,name=put_index,json=putIndex,proto3,oneof"`
+}
+
 type Response_Routes struct {
 	Routes *RoutesResponse `protobuf:"bytes,16,opt,name=routes,proto3,oneof"`
 }
@@ -1459,7 +1505,7 @@ type Response_FailoverPlan struct {
 }
 
 type Response_Done struct {
-	// Answers vouch, clear_losses, change_node, put_credential, revoke_credential and finish_upgrade.
+	// Answers delete_index, vouch, clear_losses, change_node, put_credential, revoke_credential and finish_upgrade.
 	Done *Done `protobuf:"bytes,35,opt,name=done,proto3,oneof"`
 }
 
@@ -1509,6 +1555,8 @@ func (*Response_Resolved) isResponse_Body() {}
 func (*Response_GetMany) isResponse_Body() {}
 
 func (*Response_Snapshot) isResponse_Body() {}
+
+func (*Response_PutIndex) isResponse_Body() {}
 
 func (*Response_Routes) isResponse_Body() {}
 
@@ -1636,7 +1684,7 @@ const file_homeportv1_homeport_proto_rawDesc = "" +
 	"\x05level\x18\t \x01(\rR\x05level\x12\x18\n" +
 	"\agateway\x18\n" +
 	" \x01(\bR\agateway\x12\x19\n" +
-	"\bno_nodes\x18\v \x01(\bR\anoNodes\"\xba\x16\n" +
+	"\bno_nodes\x18\v \x01(\bR\anoNodes\"\xbd\x17\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x10\n" +
 	"\x03far\x18\x0e \x01(\bR\x03far\x12,\n" +
@@ -1656,7 +1704,9 @@ const file_homeportv1_homeport_proto_rawDesc = "" +
 	"\aresolve\x18\a \x01(\v2\x1b.homeport.v1.ResolveRequestH\x00R\aresolve\x12;\n" +
 	"\tset_quota\x18\b \x01(\v2\x1c.homeport.v1.SetQuotaRequestH\x00R\bsetQuota\x128\n" +
 	"\bget_many\x18\t \x01(\v2\x1b.homeport.v1.GetManyRequestH\x00R\agetMany\x12:\n" +
-	"\bsnapshot\x18\x1b \x01(\v2\x1c.homeport.v1.SnapshotRequestH\x00R\bsnapshot\x124\n" +
+	"\bsnapshot\x18\x1b \x01(\v2\x1c.homeport.v1.SnapshotRequestH\x00R\bsnapshot\x12;\n" +
+	"\tput_index\x18< \x01(\v2\x1c.homeport.v1.PutIndexRequestH\x00R\bputIndex\x12D\n" +
+	"\fdelete_index\x18= \x01(\v2\x1f.homeport.v1.DeleteIndexRequestH\x00R\vdeleteIndex\x124\n" +
 	"\x06routes\x18\x10 \x01(\v2\x1a.homeport.v1.RoutesRequestH\x00R\x06routes\x128\n" +
 	"\bread_log\x18\x11 \x01(\v2\x1b.homeport.v1.ReadLogRequestH\x00R\areadLog\x12D\n" +
 	"\flist_tenants\x18\x12 \x01(\v2\x1f.homeport.v1.ListTenantsRequestH\x00R\vlistTenants\x12G\n" +
@@ -1694,7 +1744,7 @@ const file_homeportv1_homeport_proto_rawDesc = "" +
 	"list_audit\x185 \x01(\v2\x1d.homeport.v1.ListAuditRequestH\x00R\tlistAudit\x126\n" +
 	"\bwho_am_i\x186 \x01(\v2\x1a.homeport.v1.WhoAmIRequestH\x00R\x06whoAmI\x12J\n" +
 	"\x0efinish_upgrade\x187 \x01(\v2!.homeport.v1.FinishUpgradeRequestH\x00R\rfinishUpgradeB\x06\n" +
-	"\x04body\"\xfa\x0f\n" +
+	"\x04body\"\xb8\x10\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12 \n" +
 	"\vunconfirmed\x18\x0e \x01(\bR\vunconfirmed\x124\n" +
@@ -1708,7 +1758,8 @@ const file_homeportv1_homeport_proto_rawDesc = "" +
 	"\x06tenant\x18\x06 \x01(\v2\x13.homeport.v1.TenantH\x00R\x06tenant\x128\n" +
 	"\bresolved\x18\a \x01(\v2\x1a.homeport.v1.StrandedWriteH\x00R\bresolved\x129\n" +
 	"\bget_many\x18\t \x01(\v2\x1c.homeport.v1.GetManyResponseH\x00R\agetMany\x12;\n" +
-	"\bsnapshot\x18\x1b \x01(\v2\x1d.homeport.v1.SnapshotResponseH\x00R\bsnapshot\x125\n" +
+	"\bsnapshot\x18\x1b \x01(\v2\x1d.homeport.v1.SnapshotResponseH\x00R\bsnapshot\x12<\n" +
+	"\tput_index\x18< \x01(\v2\x1d.homeport.v1.PutIndexResponseH\x00R\bputIndex\x125\n" +
 	"\x06routes\x18\x10 \x01(\v2\x1b.homeport.v1.RoutesResponseH\x00R\x06routes\x129\n" +
 	"\bread_log\x18\x11 \x01(\v2\x1c.homeport.v1.ReadLogResponseH\x00R\areadLog\x12E\n" +
 	"\flist_tenants\x18\x12 \x01(\v2 .homeport.v1.ListTenantsResponseH\x00R\vlistTenants\x12H\n" +
@@ -1740,7 +1791,7 @@ const file_homeportv1_homeport_proto_rawDesc = "" +
 	"first_home\x18\x01 \x01(\x0e2\x13.homeport.v1.RegionR\tfirstHome\x12\x1a\n" +
 	"\bcreation\x18\x02 \x01(\x06R\bcreation\x12\x1f\n" +
 	"\vfirst_epoch\x18\x03 \x01(\x04R\n" +
-	"firstEpoch2\x96\a\n" +
+	"firstEpoch2\xa2\b\n" +
 	"\bHomeport\x12S\n" +
 	"\fCreateTenant\x12 .homeport.v1.CreateTenantRequest\x1a!.homeport.v1.CreateTenantResponse\x12?\n" +
 	"\tGetTenant\x12\x1d.homeport.v1.GetTenantRequest\x1a\x13.homeport.v1.Tenant\x12H\n" +
@@ -1749,7 +1800,9 @@ const file_homeportv1_homeport_proto_rawDesc = "" +
 	"\x06Commit\x12\x1a.homeport.v1.CommitRequest\x1a\x1b.homeport.v1.CommitResponse\x128\n" +
 	"\x03Get\x12\x17.homeport.v1.GetRequest\x1a\x18.homeport.v1.GetResponse\x12D\n" +
 	"\aGetMany\x12\x1b.homeport.v1.GetManyRequest\x1a\x1c.homeport.v1.GetManyResponse\x12;\n" +
-	"\x04List\x12\x18.homeport.v1.ListRequest\x1a\x19.homeport.v1.ListResponse\x12D\n" +
+	"\x04List\x12\x18.homeport.v1.ListRequest\x1a\x19.homeport.v1.ListResponse\x12G\n" +
+	"\bPutIndex\x12\x1c.homeport.v1.PutIndexRequest\x1a\x1d.homeport.v1.PutIndexResponse\x12A\n" +
+	"\vDeleteIndex\x12\x1f.homeport.v1.DeleteIndexRequest\x1a\x11.homeport.v1.Done\x12D\n" +
 	"\aReadLog\x12\x1b.homeport.v1.ReadLogRequest\x1a\x1c.homeport.v1.ReadLogResponse\x12F\n" +
 	"\aChanges\x12\x1b.homeport.v1.ChangesRequest\x1a\x1c.homeport.v1.ChangesResponse0\x01\x12H\n" +
 	"\vReadChanges\x12\x1b.homeport.v1.ChangesRequest\x1a\x1c.homeport.v1.ChangesResponse\x12A\n" +
@@ -1785,69 +1838,72 @@ var file_homeportv1_homeport_proto_goTypes = []any{
 	(*SetQuotaRequest)(nil),           // 12: homeport.v1.SetQuotaRequest
 	(*GetManyRequest)(nil),            // 13: homeport.v1.GetManyRequest
 	(*SnapshotRequest)(nil),           // 14: homeport.v1.SnapshotRequest
-	(*RoutesRequest)(nil),             // 15: homeport.v1.RoutesRequest
-	(*ReadLogRequest)(nil),            // 16: homeport.v1.ReadLogRequest
-	(*ListTenantsRequest)(nil),        // 17: homeport.v1.ListTenantsRequest
-	(*ListStrandedRequest)(nil),       // 18: homeport.v1.ListStrandedRequest
-	(*ListTakeoversRequest)(nil),      // 19: homeport.v1.ListTakeoversRequest
-	(*StatusRequest)(nil),             // 20: homeport.v1.StatusRequest
-	(*DigestRequest)(nil),             // 21: homeport.v1.DigestRequest
-	(*SummarizeStrandedRequest)(nil),  // 22: homeport.v1.SummarizeStrandedRequest
-	(*ReplayStep)(nil),                // 23: homeport.v1.ReplayStep
-	(*ChangesRequest)(nil),            // 24: homeport.v1.ChangesRequest
-	(*ShardChangesRequest)(nil),       // 25: homeport.v1.ShardChangesRequest
-	(*ListLossesRequest)(nil),         // 26: homeport.v1.ListLossesRequest
-	(*ClearLossesRequest)(nil),        // 27: homeport.v1.ClearLossesRequest
-	(*MoveRequest)(nil),               // 28: homeport.v1.MoveRequest
-	(*FailoverRequest)(nil),           // 29: homeport.v1.FailoverRequest
-	(*FailbackRequest)(nil),           // 30: homeport.v1.FailbackRequest
-	(*VouchRequest)(nil),              // 31: homeport.v1.VouchRequest
-	(*GetOperationRequest)(nil),       // 32: homeport.v1.GetOperationRequest
-	(*ListOperationsRequest)(nil),     // 33: homeport.v1.ListOperationsRequest
-	(*InitRequest)(nil),               // 34: homeport.v1.InitRequest
-	(*ReplayStrandedRequest)(nil),     // 35: homeport.v1.ReplayStrandedRequest
-	(*DeleteTenantRequest)(nil),       // 36: homeport.v1.DeleteTenantRequest
-	(*DeletionStep)(nil),              // 37: homeport.v1.DeletionStep
-	(*DeletionQuery)(nil),             // 38: homeport.v1.DeletionQuery
-	(*ListNodesRequest)(nil),          // 39: homeport.v1.ListNodesRequest
-	(*ChangeNodeRequest)(nil),         // 40: homeport.v1.ChangeNodeRequest
-	(*PutCredentialRequest)(nil),      // 41: homeport.v1.PutCredentialRequest
-	(*RevokeCredentialRequest)(nil),   // 42: homeport.v1.RevokeCredentialRequest
-	(*ListCredentialsRequest)(nil),    // 43: homeport.v1.ListCredentialsRequest
-	(*ListAuditRequest)(nil),          // 44: homeport.v1.ListAuditRequest
-	(*WhoAmIRequest)(nil),             // 45: homeport.v1.WhoAmIRequest
-	(*FinishUpgradeRequest)(nil),      // 46: homeport.v1.FinishUpgradeRequest
-	(*Error)(nil),                     // 47: homeport.v1.Error
-	(*CommitResponse)(nil),            // 48: homeport.v1.CommitResponse
-	(*GetResponse)(nil),               // 49: homeport.v1.GetResponse
-	(*ListResponse)(nil),              // 50: homeport.v1.ListResponse
-	(*CreateTenantResponse)(nil),      // 51: homeport.v1.CreateTenantResponse
-	(*Tenant)(nil),                    // 52: homeport.v1.Tenant
-	(*StrandedWrite)(nil),             // 53: homeport.v1.StrandedWrite
-	(*GetManyResponse)(nil),           // 54: homeport.v1.GetManyResponse
-	(*SnapshotResponse)(nil),          // 55: homeport.v1.SnapshotResponse
-	(*RoutesResponse)(nil),            // 56: homeport.v1.RoutesResponse
-	(*ReadLogResponse)(nil),           // 57: homeport.v1.ReadLogResponse
-	(*ListTenantsResponse)(nil),       // 58: homeport.v1.ListTenantsResponse
-	(*ListStrandedResponse)(nil),      // 59: homeport.v1.ListStrandedResponse
-	(*ListTakeoversResponse)(nil),     // 60: homeport.v1.ListTakeoversResponse
-	(*StatusResponse)(nil),            // 61: homeport.v1.StatusResponse
-	(*DigestResponse)(nil),            // 62: homeport.v1.DigestResponse
-	(*SummarizeStrandedResponse)(nil), // 63: homeport.v1.SummarizeStrandedResponse
-	(*ReplayedStep)(nil),              // 64: homeport.v1.ReplayedStep
-	(*ChangesResponse)(nil),           // 65: homeport.v1.ChangesResponse
-	(*ShardChanges)(nil),              // 66: homeport.v1.ShardChanges
-	(*ListLossesResponse)(nil),        // 67: homeport.v1.ListLossesResponse
-	(*Operation)(nil),                 // 68: homeport.v1.Operation
-	(*FailoverPlan)(nil),              // 69: homeport.v1.FailoverPlan
-	(*Done)(nil),                      // 70: homeport.v1.Done
-	(*ListOperationsResponse)(nil),    // 71: homeport.v1.ListOperationsResponse
-	(*InitResponse)(nil),              // 72: homeport.v1.InitResponse
-	(*DeletionProgress)(nil),          // 73: homeport.v1.DeletionProgress
-	(*ListNodesResponse)(nil),         // 74: homeport.v1.ListNodesResponse
-	(*ListCredentialsResponse)(nil),   // 75: homeport.v1.ListCredentialsResponse
-	(*ListAuditResponse)(nil),         // 76: homeport.v1.ListAuditResponse
-	(*Credential)(nil),                // 77: homeport.v1.Credential
+	(*PutIndexRequest)(nil),           // 15: homeport.v1.PutIndexRequest
+	(*DeleteIndexRequest)(nil),        // 16: homeport.v1.DeleteIndexRequest
+	(*RoutesRequest)(nil),             // 17: homeport.v1.RoutesRequest
+	(*ReadLogRequest)(nil),            // 18: homeport.v1.ReadLogRequest
+	(*ListTenantsRequest)(nil),        // 19: homeport.v1.ListTenantsRequest
+	(*ListStrandedRequest)(nil),       // 20: homeport.v1.ListStrandedRequest
+	(*ListTakeoversRequest)(nil),      // 21: homeport.v1.ListTakeoversRequest
+	(*StatusRequest)(nil),             // 22: homeport.v1.StatusRequest
+	(*DigestRequest)(nil),             // 23: homeport.v1.DigestRequest
+	(*SummarizeStrandedRequest)(nil),  // 24: homeport.v1.SummarizeStrandedRequest
+	(*ReplayStep)(nil),                // 25: homeport.v1.ReplayStep
+	(*ChangesRequest)(nil),            // 26: homeport.v1.ChangesRequest
+	(*ShardChangesRequest)(nil),       // 27: homeport.v1.ShardChangesRequest
+	(*ListLossesRequest)(nil),         // 28: homeport.v1.ListLossesRequest
+	(*ClearLossesRequest)(nil),        // 29: homeport.v1.ClearLossesRequest
+	(*MoveRequest)(nil),               // 30: homeport.v1.MoveRequest
+	(*FailoverRequest)(nil),           // 31: homeport.v1.FailoverRequest
+	(*FailbackRequest)(nil),           // 32: homeport.v1.FailbackRequest
+	(*VouchRequest)(nil),              // 33: homeport.v1.VouchRequest
+	(*GetOperationRequest)(nil),       // 34: homeport.v1.GetOperationRequest
+	(*ListOperationsRequest)(nil),     // 35: homeport.v1.ListOperationsRequest
+	(*InitRequest)(nil),               // 36: homeport.v1.InitRequest
+	(*ReplayStrandedRequest)(nil),     // 37: homeport.v1.ReplayStrandedRequest
+	(*DeleteTenantRequest)(nil),       // 38: homeport.v1.DeleteTenantRequest
+	(*DeletionStep)(nil),              // 39: homeport.v1.DeletionStep
+	(*DeletionQuery)(nil),             // 40: homeport.v1.DeletionQuery
+	(*ListNodesRequest)(nil),          // 41: homeport.v1.ListNodesRequest
+	(*ChangeNodeRequest)(nil),         // 42: homeport.v1.ChangeNodeRequest
+	(*PutCredentialRequest)(nil),      // 43: homeport.v1.PutCredentialRequest
+	(*RevokeCredentialRequest)(nil),   // 44: homeport.v1.RevokeCredentialRequest
+	(*ListCredentialsRequest)(nil),    // 45: homeport.v1.ListCredentialsRequest
+	(*ListAuditRequest)(nil),          // 46: homeport.v1.ListAuditRequest
+	(*WhoAmIRequest)(nil),             // 47: homeport.v1.WhoAmIRequest
+	(*FinishUpgradeRequest)(nil),      // 48: homeport.v1.FinishUpgradeRequest
+	(*Error)(nil),                     // 49: homeport.v1.Error
+	(*CommitResponse)(nil),            // 50: homeport.v1.CommitResponse
+	(*GetResponse)(nil),               // 51: homeport.v1.GetResponse
+	(*ListResponse)(nil),              // 52: homeport.v1.ListResponse
+	(*CreateTenantResponse)(nil),      // 53: homeport.v1.CreateTenantResponse
+	(*Tenant)(nil),                    // 54: homeport.v1.Tenant
+	(*StrandedWrite)(nil),             // 55: homeport.v1.StrandedWrite
+	(*GetManyResponse)(nil),           // 56: homeport.v1.GetManyResponse
+	(*SnapshotResponse)(nil),          // 57: homeport.v1.SnapshotResponse
+	(*PutIndexResponse)(nil),          // 58: homeport.v1.PutIndexResponse
+	(*RoutesResponse)(nil),            // 59: homeport.v1.RoutesResponse
+	(*ReadLogResponse)(nil),           // 60: homeport.v1.ReadLogResponse
+	(*ListTenantsResponse)(nil),       // 61: homeport.v1.ListTenantsResponse
+	(*ListStrandedResponse)(nil),      // 62: homeport.v1.ListStrandedResponse
+	(*ListTakeoversResponse)(nil),     // 63: homeport.v1.ListTakeoversResponse
+	(*StatusResponse)(nil),            // 64: homeport.v1.StatusResponse
+	(*DigestResponse)(nil),            // 65: homeport.v1.DigestResponse
+	(*SummarizeStrandedResponse)(nil), // 66: homeport.v1.SummarizeStrandedResponse
+	(*ReplayedStep)(nil),              // 67: homeport.v1.ReplayedStep
+	(*ChangesResponse)(nil),           // 68: homeport.v1.ChangesResponse
+	(*ShardChanges)(nil),              // 69: homeport.v1.ShardChanges
+	(*ListLossesResponse)(nil),        // 70: homeport.v1.ListLossesResponse
+	(*Operation)(nil),                 // 71: homeport.v1.Operation
+	(*FailoverPlan)(nil),              // 72: homeport.v1.FailoverPlan
+	(*Done)(nil),                      // 73: homeport.v1.Done
+	(*ListOperationsResponse)(nil),    // 74: homeport.v1.ListOperationsResponse
+	(*InitResponse)(nil),              // 75: homeport.v1.InitResponse
+	(*DeletionProgress)(nil),          // 76: homeport.v1.DeletionProgress
+	(*ListNodesResponse)(nil),         // 77: homeport.v1.ListNodesResponse
+	(*ListCredentialsResponse)(nil),   // 78: homeport.v1.ListCredentialsResponse
+	(*ListAuditResponse)(nil),         // 79: homeport.v1.ListAuditResponse
+	(*Credential)(nil),                // 80: homeport.v1.Credential
 }
 var file_homeportv1_homeport_proto_depIdxs = []int32{
 	2,  // 0: homeport.v1.RequestBatch.requests:type_name -> homeport.v1.Request
@@ -1864,102 +1920,109 @@ var file_homeportv1_homeport_proto_depIdxs = []int32{
 	12, // 11: homeport.v1.Request.set_quota:type_name -> homeport.v1.SetQuotaRequest
 	13, // 12: homeport.v1.Request.get_many:type_name -> homeport.v1.GetManyRequest
 	14, // 13: homeport.v1.Request.snapshot:type_name -> homeport.v1.SnapshotRequest
-	15, // 14: homeport.v1.Request.routes:type_name -> homeport.v1.RoutesRequest
-	16, // 15: homeport.v1.Request.read_log:type_name -> homeport.v1.ReadLogRequest
-	17, // 16: homeport.v1.Request.list_tenants:type_name -> homeport.v1.ListTenantsRequest
-	18, // 17: homeport.v1.Request.list_stranded:type_name -> homeport.v1.ListStrandedRequest
-	19, // 18: homeport.v1.Request.list_takeovers:type_name -> homeport.v1.ListTakeoversRequest
-	20, // 19: homeport.v1.Request.status:type_name -> homeport.v1.StatusRequest
-	21, // 20: homeport.v1.Request.digest:type_name -> homeport.v1.DigestRequest
-	22, // 21: homeport.v1.Request.summarize_stranded:type_name -> homeport.v1.SummarizeStrandedRequest
-	23, // 22: homeport.v1.Request.replay_step:type_name -> homeport.v1.ReplayStep
-	24, // 23: homeport.v1.Request.changes:type_name -> homeport.v1.ChangesRequest
-	25, // 24: homeport.v1.Request.shard_changes:type_name -> homeport.v1.ShardChangesRequest
-	26, // 25: homeport.v1.Request.list_losses:type_name -> homeport.v1.ListLossesRequest
-	27, // 26: homeport.v1.Request.clear_losses:type_name -> homeport.v1.ClearLossesRequest
-	28, // 27: homeport.v1.Request.move:type_name -> homeport.v1.MoveRequest
-	29, // 28: homeport.v1.Request.failover:type_name -> homeport.v1.FailoverRequest
-	30, // 29: homeport.v1.Request.failback:type_name -> homeport.v1.FailbackRequest
-	31, // 30: homeport.v1.Request.vouch:type_name -> homeport.v1.VouchRequest
-	32, // 31: homeport.v1.Request.get_operation:type_name -> homeport.v1.GetOperationRequest
-	33, // 32: homeport.v1.Request.list_operations:type_name -> homeport.v1.ListOperationsRequest
-	34, // 33: homeport.v1.Request.init:type_name -> homeport.v1.InitRequest
-	35, // 34: homeport.v1.Request.replay_stranded:type_name -> homeport.v1.ReplayStrandedRequest
-	36, // 35: homeport.v1.Request.delete_tenant:type_name -> homeport.v1.DeleteTenantRequest
-	37, // 36: homeport.v1.Request.deletion_step:type_name -> homeport.v1.DeletionStep
-	38, // 37: homeport.v1.Request.deletion_query:type_name -> homeport.v1.DeletionQuery
-	39, // 38: homeport.v1.Request.list_nodes:type_name -> homeport.v1.ListNodesRequest
-	40, // 39: homeport.v1.Request.change_node:type_name -> homeport.v1.ChangeNodeRequest
-	41, // 40: homeport.v1.Request.put_credential:type_name -> homeport.v1.PutCredentialRequest
-	42, // 41: homeport.v1.Request.revoke_credential:type_name -> homeport.v1.RevokeCredentialRequest
-	43, // 42: homeport.v1.Request.list_credentials:type_name -> homeport.v1.ListCredentialsRequest
-	44, // 43: homeport.v1.Request.list_audit:type_name -> homeport.v1.ListAuditRequest
-	45, // 44: homeport.v1.Request.who_am_i:type_name -> homeport.v1.WhoAmIRequest
-	46, // 45: homeport.v1.Request.finish_upgrade:type_name -> homeport.v1.FinishUpgradeRequest
-	5,  // 46: homeport.v1.Response.answered_by:type_name -> homeport.v1.Region
-	47, // 47: homeport.v1.Response.error:type_name -> homeport.v1.Error
-	48, // 48: homeport.v1.Response.commit:type_name -> homeport.v1.CommitResponse
-	49, // 49: homeport.v1.Response.get:type_name -> homeport.v1.GetResponse
-	50, // 50: homeport.v1.Response.list:type_name -> homeport.v1.ListResponse
-	51, // 51: homeport.v1.Response.create_tenant:type_name -> homeport.v1.CreateTenantResponse
-	52, // 52: homeport.v1.Response.tenant:type_name -> homeport.v1.Tenant
-	53, // 53: homeport.v1.Response.resolved:type_name -> homeport.v1.StrandedWrite
-	54, // 54: homeport.v1.Response.get_many:type_name -> homeport.v1.GetManyResponse
-	55, // 55: homeport.v1.Response.snapshot:type_name -> homeport.v1.SnapshotResponse
-	56, // 56: homeport.v1.Response.routes:type_name -> homeport.v1.RoutesResponse
-	57, // 57: homeport.v1.Response.read_log:type_name -> homeport.v1.ReadLogResponse
-	58, // 58: homeport.v1.Response.list_tenants:type_name -> homeport.v1.ListTenantsResponse
-	59, // 59: homeport.v1.Response.list_stranded:type_name -> homeport.v1.ListStrandedResponse
-	60, // 60: homeport.v1.Response.list_takeovers:type_name -> homeport.v1.ListTakeoversResponse
-	61, // 61: homeport.v1.Response.status:type_name -> homeport.v1.StatusResponse
-	62, // 62: homeport.v1.Response.digest:type_name -> homeport.v1.DigestResponse
-	63, // 63: homeport.v1.Response.summarize_stranded:type_name -> homeport.v1.SummarizeStrandedResponse
-	64, // 64: homeport.v1.Response.replayed_step:type_name -> homeport.v1.ReplayedStep
-	65, // 65: homeport.v1.Response.changes:type_name -> homeport.v1.ChangesResponse
-	66, // 66: homeport.v1.Response.shard_changes:type_name -> homeport.v1.ShardChanges
-	67, // 67: homeport.v1.Response.list_losses:type_name -> homeport.v1.ListLossesResponse
-	68, // 68: homeport.v1.Response.operation:type_name -> homeport.v1.Operation
-	69, // 69: homeport.v1.Response.failover_plan:type_name -> homeport.v1.FailoverPlan
-	70, // 70: homeport.v1.Response.done:type_name -> homeport.v1.Done
-	71, // 71: homeport.v1.Response.list_operations:type_name -> homeport.v1.ListOperationsResponse
-	72, // 72: homeport.v1.Response.init:type_name -> homeport.v1.InitResponse
-	73, // 73: homeport.v1.Response.deletion_progress:type_name -> homeport.v1.DeletionProgress
-	74, // 74: homeport.v1.Response.list_nodes:type_name -> homeport.v1.ListNodesResponse
-	75, // 75: homeport.v1.Response.list_credentials:type_name -> homeport.v1.ListCredentialsResponse
-	76, // 76: homeport.v1.Response.list_audit:type_name -> homeport.v1.ListAuditResponse
-	77, // 77: homeport.v1.Response.caller:type_name -> homeport.v1.Credential
-	5,  // 78: homeport.v1.TenantScope.first_home:type_name -> homeport.v1.Region
-	9,  // 79: homeport.v1.Homeport.CreateTenant:input_type -> homeport.v1.CreateTenantRequest
-	10, // 80: homeport.v1.Homeport.GetTenant:input_type -> homeport.v1.GetTenantRequest
-	36, // 81: homeport.v1.Homeport.DeleteTenant:input_type -> homeport.v1.DeleteTenantRequest
-	32, // 82: homeport.v1.Homeport.GetOperation:input_type -> homeport.v1.GetOperationRequest
-	6,  // 83: homeport.v1.Homeport.Commit:input_type -> homeport.v1.CommitRequest
-	7,  // 84: homeport.v1.Homeport.Get:input_type -> homeport.v1.GetRequest
-	13, // 85: homeport.v1.Homeport.GetMany:input_type -> homeport.v1.GetManyRequest
-	8,  // 86: homeport.v1.Homeport.List:input_type -> homeport.v1.ListRequest
-	16, // 87: homeport.v1.Homeport.ReadLog:input_type -> homeport.v1.ReadLogRequest
-	24, // 88: homeport.v1.Homeport.Changes:input_type -> homeport.v1.ChangesRequest
-	24, // 89: homeport.v1.Homeport.ReadChanges:input_type -> homeport.v1.ChangesRequest
-	15, // 90: homeport.v1.Homeport.Routes:input_type -> homeport.v1.RoutesRequest
-	0,  // 91: homeport.v1.Homeport.Exchange:input_type -> homeport.v1.RequestBatch
-	51, // 92: homeport.v1.Homeport.CreateTenant:output_type -> homeport.v1.CreateTenantResponse
-	52, // 93: homeport.v1.Homeport.GetTenant:output_type -> homeport.v1.Tenant
-	68, // 94: homeport.v1.Homeport.DeleteTenant:output_type -> homeport.v1.Operation
-	68, // 95: homeport.v1.Homeport.GetOperation:output_type -> homeport.v1.Operation
-	48, // 96: homeport.v1.Homeport.Commit:output_type -> homeport.v1.CommitResponse
-	49, // 97: homeport.v1.Homeport.Get:output_type -> homeport.v1.GetResponse
-	54, // 98: homeport.v1.Homeport.GetMany:output_type -> homeport.v1.GetManyResponse
-	50, // 99: homeport.v1.Homeport.List:output_type -> homeport.v1.ListResponse
-	57, // 100: homeport.v1.Homeport.ReadLog:output_type -> homeport.v1.ReadLogResponse
-	65, // 101: homeport.v1.Homeport.Changes:output_type -> homeport.v1.ChangesResponse
-	65, // 102: homeport.v1.Homeport.ReadChanges:output_type -> homeport.v1.ChangesResponse
-	56, // 103: homeport.v1.Homeport.Routes:output_type -> homeport.v1.RoutesResponse
-	1,  // 104: homeport.v1.Homeport.Exchange:output_type -> homeport.v1.ResponseBatch
-	92, // [92:105] is the sub-list for method output_type
-	79, // [79:92] is the sub-list for method input_type
-	79, // [79:79] is the sub-list for extension type_name
-	79, // [79:79] is the sub-list for extension extendee
-	0,  // [0:79] is the sub-list for field type_name
+	15, // 14: homeport.v1.Request.put_index:type_name -> homeport.v1.PutIndexRequest
+	16, // 15: homeport.v1.Request.delete_index:type_name -> homeport.v1.DeleteIndexRequest
+	17, // 16: homeport.v1.Request.routes:type_name -> homeport.v1.RoutesRequest
+	18, // 17: homeport.v1.Request.read_log:type_name -> homeport.v1.ReadLogRequest
+	19, // 18: homeport.v1.Request.list_tenants:type_name -> homeport.v1.ListTenantsRequest
+	20, // 19: homeport.v1.Request.list_stranded:type_name -> homeport.v1.ListStrandedRequest
+	21, // 20: homeport.v1.Request.list_takeovers:type_name -> homeport.v1.ListTakeoversRequest
+	22, // 21: homeport.v1.Request.status:type_name -> homeport.v1.StatusRequest
+	23, // 22: homeport.v1.Request.digest:type_name -> homeport.v1.DigestRequest
+	24, // 23: homeport.v1.Request.summarize_stranded:type_name -> homeport.v1.SummarizeStrandedRequest
+	25, // 24: homeport.v1.Request.replay_step:type_name -> homeport.v1.ReplayStep
+	26, // 25: homeport.v1.Request.changes:type_name -> homeport.v1.ChangesRequest
+	27, // 26: homeport.v1.Request.shard_changes:type_name -> homeport.v1.ShardChangesRequest
+	28, // 27: homeport.v1.Request.list_losses:type_name -> homeport.v1.ListLossesRequest
+	29, // 28: homeport.v1.Request.clear_losses:type_name -> homeport.v1.ClearLossesRequest
+	30, // 29: homeport.v1.Request.move:type_name -> homeport.v1.MoveRequest
+	31, // 30: homeport.v1.Request.failover:type_name -> homeport.v1.FailoverRequest
+	32, // 31: homeport.v1.Request.failback:type_name -> homeport.v1.FailbackRequest
+	33, // 32: homeport.v1.Request.vouch:type_name -> homeport.v1.VouchRequest
+	34, // 33: homeport.v1.Request.get_operation:type_name -> homeport.v1.GetOperationRequest
+	35, // 34: homeport.v1.Request.list_operations:type_name -> homeport.v1.ListOperationsRequest
+	36, // 35: homeport.v1.Request.init:type_name -> homeport.v1.InitRequest
+	37, // 36: homeport.v1.Request.replay_stranded:type_name -> homeport.v1.ReplayStrandedRequest
+	38, // 37: homeport.v1.Request.delete_tenant:type_name -> homeport.v1.DeleteTenantRequest
+	39, // 38: homeport.v1.Request.deletion_step:type_name -> homeport.v1.DeletionStep
+	40, // 39: homeport.v1.Request.deletion_query:type_name -> homeport.v1.DeletionQuery
+	41, // 40: homeport.v1.Request.list_nodes:type_name -> homeport.v1.ListNodesRequest
+	42, // 41: homeport.v1.Request.change_node:type_name -> homeport.v1.ChangeNodeRequest
+	43, // 42: homeport.v1.Request.put_credential:type_name -> homeport.v1.PutCredentialRequest
+	44, // 43: homeport.v1.Request.revoke_credential:type_name -> homeport.v1.RevokeCredentialRequest
+	45, // 44: homeport.v1.Request.list_credentials:type_name -> homeport.v1.ListCredentialsRequest
+	46, // 45: homeport.v1.Request.list_audit:type_name -> homeport.v1.ListAuditRequest
+	47, // 46: homeport.v1.Request.who_am_i:type_name -> homeport.v1.WhoAmIRequest
+	48, // 47: homeport.v1.Request.finish_upgrade:type_name -> homeport.v1.FinishUpgradeRequest
+	5,  // 48: homeport.v1.Response.answered_by:type_name -> homeport.v1.Region
+	49, // 49: homeport.v1.Response.error:type_name -> homeport.v1.Error
+	50, // 50: homeport.v1.Response.commit:type_name -> homeport.v1.CommitResponse
+	51, // 51: homeport.v1.Response.get:type_name -> homeport.v1.GetResponse
+	52, // 52: homeport.v1.Response.list:type_name -> homeport.v1.ListResponse
+	53, // 53: homeport.v1.Response.create_tenant:type_name -> homeport.v1.CreateTenantResponse
+	54, // 54: homeport.v1.Response.tenant:type_name -> homeport.v1.Tenant
+	55, // 55: homeport.v1.Response.resolved:type_name -> homeport.v1.StrandedWrite
+	56, // 56: homeport.v1.Response.get_many:type_name -> homeport.v1.GetManyResponse
+	57, // 57: homeport.v1.Response.snapshot:type_name -> homeport.v1.SnapshotResponse
+	58, // 58: homeport.v1.Response.put_index:type_name -> homeport.v1.PutIndexResponse
+	59, // 59: homeport.v1.Response.routes:type_name -> homeport.v1.RoutesResponse
+	60, // 60: homeport.v1.Response.read_log:type_name -> homeport.v1.ReadLogResponse
+	61, // 61: homeport.v1.Response.list_tenants:type_name -> homeport.v1.ListTenantsResponse
+	62, // 62: homeport.v1.Response.list_stranded:type_name -> homeport.v1.ListStrandedResponse
+	63, // 63: homeport.v1.Response.list_takeovers:type_name -> homeport.v1.ListTakeoversResponse
+	64, // 64: homeport.v1.Response.status:type_name -> homeport.v1.StatusResponse
+	65, // 65: homeport.v1.Response.digest:type_name -> homeport.v1.DigestResponse
+	66, // 66: homeport.v1.Response.summarize_stranded:type_name -> homeport.v1.SummarizeStrandedResponse
+	67, // 67: homeport.v1.Response.replayed_step:type_name -> homeport.v1.ReplayedStep
+	68, // 68: homeport.v1.Response.changes:type_name -> homeport.v1.ChangesResponse
+	69, // 69: homeport.v1.Response.shard_changes:type_name -> homeport.v1.ShardChanges
+	70, // 70: homeport.v1.Response.list_losses:type_name -> homeport.v1.ListLossesResponse
+	71, // 71: homeport.v1.Response.operation:type_name -> homeport.v1.Operation
+	72, // 72: homeport.v1.Response.failover_plan:type_name -> homeport.v1.FailoverPlan
+	73, // 73: homeport.v1.Response.done:type_name -> homeport.v1.Done
+	74, // 74: homeport.v1.Response.list_operations:type_name -> homeport.v1.ListOperationsResponse
+	75, // 75: homeport.v1.Response.init:type_name -> homeport.v1.InitResponse
+	76, // 76: homeport.v1.Response.deletion_progress:type_name -> homeport.v1.DeletionProgress
+	77, // 77: homeport.v1.Response.list_nodes:type_name -> homeport.v1.ListNodesResponse
+	78, // 78: homeport.v1.Response.list_credentials:type_name -> homeport.v1.ListCredentialsResponse
+	79, // 79: homeport.v1.Response.list_audit:type_name -> homeport.v1.ListAuditResponse
+	80, // 80: homeport.v1.Response.caller:type_name -> homeport.v1.Credential
+	5,  // 81: homeport.v1.TenantScope.first_home:type_name -> homeport.v1.Region
+	9,  // 82: homeport.v1.Homeport.CreateTenant:input_type -> homeport.v1.CreateTenantRequest
+	10, // 83: homeport.v1.Homeport.GetTenant:input_type -> homeport.v1.GetTenantRequest
+	38, // 84: homeport.v1.Homeport.DeleteTenant:input_type -> homeport.v1.DeleteTenantRequest
+	34, // 85: homeport.v1.Homeport.GetOperation:input_type -> homeport.v1.GetOperationRequest
+	6,  // 86: homeport.v1.Homeport.Commit:input_type -> homeport.v1.CommitRequest
+	7,  // 87: homeport.v1.Homeport.Get:input_type -> homeport.v1.GetRequest
+	13, // 88: homeport.v1.Homeport.GetMany:input_type -> homeport.v1.GetManyRequest
+	8,  // 89: homeport.v1.Homeport.List:input_type -> homeport.v1.ListRequest
+	15, // 90: homeport.v1.Homeport.PutIndex:input_type -> homeport.v1.PutIndexRequest
+	16, // 91: homeport.v1.Homeport.DeleteIndex:input_type -> homeport.v1.DeleteIndexRequest
+	18, // 92: homeport.v1.Homeport.ReadLog:input_type -> homeport.v1.ReadLogRequest
+	26, // 93: homeport.v1.Homeport.Changes:input_type -> homeport.v1.ChangesRequest
+	26, // 94: homeport.v1.Homeport.ReadChanges:input_type -> homeport.v1.ChangesRequest
+	17, // 95: homeport.v1.Homeport.Routes:input_type -> homeport.v1.RoutesRequest
+	0,  // 96: homeport.v1.Homeport.Exchange:input_type -> homeport.v1.RequestBatch
+	53, // 97: homeport.v1.Homeport.CreateTenant:output_type -> homeport.v1.CreateTenantResponse
+	54, // 98: homeport.v1.Homeport.GetTenant:output_type -> homeport.v1.Tenant
+	71, // 99: homeport.v1.Homeport.DeleteTenant:output_type -> homeport.v1.Operation
+	71, // 100: homeport.v1.Homeport.GetOperation:output_type -> homeport.v1.Operation
+	50, // 101: homeport.v1.Homeport.Commit:output_type -> homeport.v1.CommitResponse
+	51, // 102: homeport.v1.Homeport.Get:output_type -> homeport.v1.GetResponse
+	56, // 103: homeport.v1.Homeport.GetMany:output_type -> homeport.v1.GetManyResponse
+	52, // 104: homeport.v1.Homeport.List:output_type -> homeport.v1.ListResponse
+	58, // 105: homeport.v1.Homeport.PutIndex:output_type -> homeport.v1.PutIndexResponse
+	73, // 106: homeport.v1.Homeport.DeleteIndex:output_type -> homeport.v1.Done
+	60, // 107: homeport.v1.Homeport.ReadLog:output_type -> homeport.v1.ReadLogResponse
+	68, // 108: homeport.v1.Homeport.Changes:output_type -> homeport.v1.ChangesResponse
+	68, // 109: homeport.v1.Homeport.ReadChanges:output_type -> homeport.v1.ChangesResponse
+	59, // 110: homeport.v1.Homeport.Routes:output_type -> homeport.v1.RoutesResponse
+	1,  // 111: homeport.v1.Homeport.Exchange:output_type -> homeport.v1.ResponseBatch
+	97, // [97:112] is the sub-list for method output_type
+	82, // [82:97] is the sub-list for method input_type
+	82, // [82:82] is the sub-list for extension type_name
+	82, // [82:82] is the sub-list for extension extendee
+	0,  // [0:82] is the sub-list for field type_name
 }
 
 func init() { file_homeportv1_homeport_proto_init() }
@@ -1980,6 +2043,8 @@ func file_homeportv1_homeport_proto_init() {
 		(*Request_SetQuota)(nil),
 		(*Request_GetMany)(nil),
 		(*Request_Snapshot)(nil),
+		(*Request_PutIndex)(nil),
+		(*Request_DeleteIndex)(nil),
 		(*Request_Routes)(nil),
 		(*Request_ReadLog)(nil),
 		(*Request_ListTenants)(nil),
@@ -2023,6 +2088,7 @@ func file_homeportv1_homeport_proto_init() {
 		(*Response_Resolved)(nil),
 		(*Response_GetMany)(nil),
 		(*Response_Snapshot)(nil),
+		(*Response_PutIndex)(nil),
 		(*Response_Routes)(nil),
 		(*Response_ReadLog)(nil),
 		(*Response_ListTenants)(nil),

@@ -29,6 +29,8 @@ const (
 	Homeport_Get_FullMethodName          = "/homeport.v1.Homeport/Get"
 	Homeport_GetMany_FullMethodName      = "/homeport.v1.Homeport/GetMany"
 	Homeport_List_FullMethodName         = "/homeport.v1.Homeport/List"
+	Homeport_PutIndex_FullMethodName     = "/homeport.v1.Homeport/PutIndex"
+	Homeport_DeleteIndex_FullMethodName  = "/homeport.v1.Homeport/DeleteIndex"
 	Homeport_ReadLog_FullMethodName      = "/homeport.v1.Homeport/ReadLog"
 	Homeport_Changes_FullMethodName      = "/homeport.v1.Homeport/Changes"
 	Homeport_ReadChanges_FullMethodName  = "/homeport.v1.Homeport/ReadChanges"
@@ -51,6 +53,9 @@ type HomeportClient interface {
 	Get(ctx context.Context, in *GetRequest, opts ...grpc.CallOption) (*GetResponse, error)
 	GetMany(ctx context.Context, in *GetManyRequest, opts ...grpc.CallOption) (*GetManyResponse, error)
 	List(ctx context.Context, in *ListRequest, opts ...grpc.CallOption) (*ListResponse, error)
+	// GetTenant shows a tenant's indexes, and List reads one.
+	PutIndex(ctx context.Context, in *PutIndexRequest, opts ...grpc.CallOption) (*PutIndexResponse, error)
+	DeleteIndex(ctx context.Context, in *DeleteIndexRequest, opts ...grpc.CallOption) (*Done, error)
 	ReadLog(ctx context.Context, in *ReadLogRequest, opts ...grpc.CallOption) (*ReadLogResponse, error)
 	// Changes sends one page of the change feed after another. If it fails, call it again with the last page's `next`.
 	Changes(ctx context.Context, in *ChangesRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[ChangesResponse], error)
@@ -150,6 +155,26 @@ func (c *homeportClient) List(ctx context.Context, in *ListRequest, opts ...grpc
 	return out, nil
 }
 
+func (c *homeportClient) PutIndex(ctx context.Context, in *PutIndexRequest, opts ...grpc.CallOption) (*PutIndexResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(PutIndexResponse)
+	err := c.cc.Invoke(ctx, Homeport_PutIndex_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *homeportClient) DeleteIndex(ctx context.Context, in *DeleteIndexRequest, opts ...grpc.CallOption) (*Done, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Done)
+	err := c.cc.Invoke(ctx, Homeport_DeleteIndex_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *homeportClient) ReadLog(ctx context.Context, in *ReadLogRequest, opts ...grpc.CallOption) (*ReadLogResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(ReadLogResponse)
@@ -227,6 +252,9 @@ type HomeportServer interface {
 	Get(context.Context, *GetRequest) (*GetResponse, error)
 	GetMany(context.Context, *GetManyRequest) (*GetManyResponse, error)
 	List(context.Context, *ListRequest) (*ListResponse, error)
+	// GetTenant shows a tenant's indexes, and List reads one.
+	PutIndex(context.Context, *PutIndexRequest) (*PutIndexResponse, error)
+	DeleteIndex(context.Context, *DeleteIndexRequest) (*Done, error)
 	ReadLog(context.Context, *ReadLogRequest) (*ReadLogResponse, error)
 	// Changes sends one page of the change feed after another. If it fails, call it again with the last page's `next`.
 	Changes(*ChangesRequest, grpc.ServerStreamingServer[ChangesResponse]) error
@@ -269,6 +297,12 @@ func (UnimplementedHomeportServer) GetMany(context.Context, *GetManyRequest) (*G
 }
 func (UnimplementedHomeportServer) List(context.Context, *ListRequest) (*ListResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method List not implemented")
+}
+func (UnimplementedHomeportServer) PutIndex(context.Context, *PutIndexRequest) (*PutIndexResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method PutIndex not implemented")
+}
+func (UnimplementedHomeportServer) DeleteIndex(context.Context, *DeleteIndexRequest) (*Done, error) {
+	return nil, status.Error(codes.Unimplemented, "method DeleteIndex not implemented")
 }
 func (UnimplementedHomeportServer) ReadLog(context.Context, *ReadLogRequest) (*ReadLogResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ReadLog not implemented")
@@ -450,6 +484,42 @@ func _Homeport_List_Handler(srv interface{}, ctx context.Context, dec func(inter
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Homeport_PutIndex_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(PutIndexRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(HomeportServer).PutIndex(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Homeport_PutIndex_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(HomeportServer).PutIndex(ctx, req.(*PutIndexRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Homeport_DeleteIndex_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(DeleteIndexRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(HomeportServer).DeleteIndex(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Homeport_DeleteIndex_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(HomeportServer).DeleteIndex(ctx, req.(*DeleteIndexRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Homeport_ReadLog_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(ReadLogRequest)
 	if err := dec(in); err != nil {
@@ -560,6 +630,14 @@ var Homeport_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "List",
 			Handler:    _Homeport_List_Handler,
+		},
+		{
+			MethodName: "PutIndex",
+			Handler:    _Homeport_PutIndex_Handler,
+		},
+		{
+			MethodName: "DeleteIndex",
+			Handler:    _Homeport_DeleteIndex_Handler,
 		},
 		{
 			MethodName: "ReadLog",

@@ -40,6 +40,8 @@ const (
 	AppliedOnce
 	// Unrepeatable may do more if it is sent twice than if it is sent once.
 	Unrepeatable
+	// Defining defines or drops an index. It is answered only once that is safe.
+	Defining
 	// OfRecords reads records. A region that cannot answer it may pass it on to the other.
 	OfRecords
 	// AtOwner reflects every write that was acknowledged before it began, so only the tenant's owner may answer it.
@@ -116,6 +118,10 @@ func (r *Request) row() (Traits, string) {
 		return ForTenant | write | AppliedOnce | Patient, b.Commit.GetTenant()
 	case *Request_CreateTenant:
 		return ForApplications | write | AppliedOnce | Patient, b.CreateTenant.GetTenant()
+	case *Request_PutIndex:
+		return ForApplications | write | Patient | Defining, b.PutIndex.GetTenant()
+	case *Request_DeleteIndex:
+		return ForApplications | write | Patient | Defining, b.DeleteIndex.GetTenant()
 	case *Request_SetQuota:
 		return ForAdmins | write | Patient, b.SetQuota.GetTenant()
 	case *Request_Resolve: // Its tenant is part of the item's id.
@@ -195,6 +201,8 @@ func (r *Request) NewFeature() string {
 		return r.GetChanges().newFeature()
 	case commit.GetSafe():
 		return "the durability safe"
+	case traits.Has(Defining) || r.GetList().GetIndex() != "" || len(r.GetCreateTenant().GetIndexes()) > 0:
+		return "an index"
 	case traits.Has(AtOwner):
 		return "a read with latest"
 	case traits.Has(AtMoment):

@@ -174,7 +174,7 @@ func (s *Shard) ProposeCommit(p *CompressedCommit, done func(Result)) {
 	if s.Level() >= release.Rolling {
 		command.By = p.By
 	}
-	if p.request.WorkedOut() {
+	if p.request.WorkedOut() || t != nil && t.Indexes > 0 {
 		command.LostDictionaries = s.lostDictionaries(p.request.Tenant)
 	}
 	if p.Scope == nil && t != nil && t.Exists() {

@@ -15,6 +15,7 @@ import (
 	"tidewell.dev/homeport/internal/core/shard/cache"
 	"tidewell.dev/homeport/internal/core/shard/keyspace"
 	"tidewell.dev/homeport/internal/core/shard/ownership"
+	"tidewell.dev/homeport/internal/core/shard/reads"
 	"tidewell.dev/homeport/internal/core/shard/rules"
 	"tidewell.dev/homeport/internal/core/shard/salvage"
 	"tidewell.dev/homeport/internal/core/shard/schema"
@@ -73,11 +74,11 @@ func TestAReplicaThatAloneHasAnUnknownKindIsNotGivenUp(t *testing.T) {
 func TestEveryCommandIsRescuedOrKnownNotToBe(t *testing.T) {
 	const (
 		rescued   = "commit create batch dictionary tenant_dictionary "
-		decisions = "move resolve replay_clean set_quota clear_losses " // They may have been refused. Their entries are recovered.
+		decisions = "move resolve replay_clean set_quota set_index clear_losses " // They may have been refused. Their entries are recovered.
 		upkeep    = "tick reconcile vouch takeover undo_step salvage seed abandoned_snapshot losses epoch_bumps " +
 			"forgotten_term match_step empty_step rescue preserve_log lost_entries restore set_aside peer_restart " +
 			"bumped_incarnation note_delivery note_successor disks_current_at handover_step keep_fork " +
-			"extend_histories " +
+			"extend_histories index_step " +
 			"withheld_commit purge_step condemn" // An operation repeats the last until both regions have it.
 	)
 	bodies := (&shardpb.Command{}).ProtoReflect().Descriptor().Oneofs().ByName("body").Fields()
@@ -109,6 +110,16 @@ var kindStories = []kindStory{
 		ops := []*pb.Op{{Key: "kept"}, {Key: "absent"}, {Key: "new", Value: []byte("1")}}
 		east.do(commitOf(&pb.CommitRequest{Tenant: "acme", IdempotencyKey: new("new"), Ops: ops}))
 		east.put("new", "2")
+	}},
+	{name: "indexed writes", kind: shardpb.Kind_KIND_WRITE, prepare: withIndexes, append: func(east *lone) {
+		east.put("r0", `{"n":-1}`)
+		east.put("new", `{"n":0}`)
+		east.do(commitOf(&pb.CommitRequest{Tenant: "acme", Ops: []*pb.Op{{Key: "r1"}}}))
+	}},
+	{name: "an index built and another dropped", kind: shardpb.Kind_KIND_INDEX, prepare: withIndexes, append: func(east *lone) {
+		east.do(east.SetIndex("acme", "new", &pb.IndexDefinition{Fields: []string{"/n"}}))
+		east.do(east.SetIndex("acme", "unique", nil))
+		east.finishIndexes()
 	}},
 	{name: "a retry", kind: shardpb.Kind_KIND_WRITE, prepare: withOpenItems, append: func(east *lone) {
 		east.write("stranded")
@@ -379,6 +390,38 @@ func TestEveryKindLeavesTheRegionsWithTheSameTables(t *testing.T) {
 					}
 				}
 			})
+		})
+	}
+}
+
+// withIndexes gives acme two, with more records than the first step takes.
+func withIndexes(east, west *lone) {
+	withOpenItems(east, west)
+	for i := range 40 {
+		east.put(fmt.Sprint("r", i), fmt.Sprintf(`{"n":%d}`, i))
+	}
+	east.do(east.SetIndex("acme", "plain", &pb.IndexDefinition{Fields: []string{"/n"}}))
+	east.do(east.SetIndex("acme", "unique", &pb.IndexDefinition{Fields: []string{"/n"}, Unique: true}))
+	east.finishIndexes()
+}
+
+func (l *lone) finishIndexes() {
+	for l.state.IndexFrom != nil {
+		l.do(l.IndexStep(5))
+	}
+}
+
+// Package rules has a table of its own, since it cannot import the kinds.
+func TestEveryKindOfItemHasRules(t *testing.T) {
+	east, _ := peerShards(t)
+	for number := range shardpb.Kind_name {
+		e := &shardpb.Entry{Kind: shardpb.Kind(number), Handovers: []*shardpb.Handover{{Tenant: "acme"}}}
+		isItem, _ := apply.EveryKind{}.NameItem(e)
+		east.Look(func(r *reads.Reading) {
+			r.JudgeRetry(&shardpb.Item{Write: e}, r)
+			if hasRules := !errors.Is(r.Err, keyspace.ErrUnknownKind); hasRules != isItem {
+				t.Errorf("%v: it goes to the ledger is %v, and it has rules is %v", e.Kind, isItem, hasRules)
+			}
 		})
 	}
 }

@@ -66,13 +66,17 @@ func (s *Shard) NeedOf(commit *pb.CommitRequest) (need replica.Need) {
 	u := s.unapplied[commit.GetTenant()]
 	// Any number of adds may read what a replay has put, but only one put can replace it.
 	readsReplay := u.replays+s.unapplied[anyTenant].replays > 0 && commit.WorkedOut()
-	if _, t := s.Tenants.Load().Cached(commit.GetTenant()); t != nil && !readsReplay {
+	_, t := s.Tenants.Load().Cached(commit.GetTenant())
+	if t != nil && !readsReplay {
 		largest = min(max(int(t.Largest), u.largestPut)+u.growth, largest)
 	}
 	for _, op := range commit.GetOps() {
 		if op.Edits() {
 			need.Made = min(need.Made+largest, limits.InspectedBytes)
 		}
+	}
+	if t != nil { // In each index, an operation may remove a row and add one.
+		need.Made += min(len(commit.GetOps())*int(t.Indexes)*2*(limits.IndexedBytes+limits.NameLength), limits.CommitIndexBytes)
 	}
 	if commit.WorkedOut() { // The most that it may look into is as dear as the most that a commit may replace.
 		largest *= limits.OverwrittenBytes / limits.InspectedBytes
@@ -86,6 +90,9 @@ func (s *Shard) needOfCommand(c *shardpb.Command) replica.Need {
 	if step := c.GetUndoStep(); step != nil {
 		made := int(s.UndoStepBytes(uint32(apply.RoomOf(step).Items)))
 		return replica.Need{Memory: replica.DiskCopies * made, Made: made}
+	}
+	if c.GetIndexStep() != nil {
+		return replica.Need{Memory: apply.IndexStepBytes, Made: apply.IndexStepBytes}
 	}
 	if c.GetResolve() == nil && c.GetReplayClean() == nil {
 		return replica.Need{}

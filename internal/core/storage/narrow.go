@@ -2,15 +2,17 @@ package storage
 
 import "tidewell.dev/homeport/internal/core/storage/engine"
 
-// Narrow readies a snapshot to be kept for minutes, and to be read only from start up to end. It copies the recent
+// Narrow readies a snapshot to be kept for minutes, and to be read only within some ranges. It copies the recent
 // changes of those keys and lets go of the memtables, which would otherwise outlive their checkpoints. It returns about
 // how much memory the copy takes. Nothing may read the snapshot meanwhile.
-func (n *Snapshot) Narrow(start, end []byte) (memoryBytes int) {
+func (n *Snapshot) Narrow(spans ...engine.Range) (memoryBytes int) {
 	wide, space := n.readView, n.readView.space
 	narrow := space.store.newMemtable(0)
 	var cursors []cursor
 	for _, p := range wide.memtables {
-		cursors = space.appendCursors(cursors, p.memtable, forward, engine.Range{Start: start, End: end})
+		for _, span := range spans {
+			cursors = space.appendCursors(cursors, p.memtable, forward, span)
+		}
 		for _, r := range p.extent.dropped {
 			narrow.written.dropped = narrow.written.dropped.with(r.Start, r.End)
 		}

@@ -67,7 +67,7 @@ func (c Cluster) Import(ctx context.Context, r io.Reader) (Totals, error) {
 		if im.stop.precedes(b) || im.held.enter(ctx, b.weight()) != nil {
 			return false
 		}
-		if b.create != nil && b.create.MaxBytes != nil {
+		if b.create != nil && (b.create.MaxBytes != nil || b.create.Indexes != nil) {
 			quotas[b.tenant] = b.create
 		}
 		im.enqueue(ctx, b)
@@ -82,12 +82,12 @@ func (c Cluster) Import(ctx context.Context, r io.Reader) (Totals, error) {
 	return im.done.totals, err
 }
 
-// settleQuotas takes the last line of each tenant that gave one.
+// settleQuotas takes the last line of each tenant that gave a quota or indexes.
 func (im *importer) settleQuotas(ctx context.Context, quotas map[string]*line) {
 	for _, own := range quotas {
 		im.working.Go(func() error {
 			if b := (&batch{tenant: own.Tenant, first: own.number, last: own.number}); !im.stop.precedes(b) {
-				im.stop.note(b, im.settleQuota(ctx, im.made.tenant(own.Tenant), own))
+				im.stop.note(b, im.settle(ctx, im.made.tenant(own.Tenant), own))
 			}
 			return nil
 		})

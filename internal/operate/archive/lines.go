@@ -33,6 +33,7 @@ type line struct {
 	Home       string
 	Epoch, Seq uint64
 	MaxBytes   *uint64
+	Indexes    map[string]savedIndex
 	// These five tell a backup's tenant from others of its name (identity.go).
 	// Exports lack them, as do backups from before 0.3.0.
 	FirstHome string
@@ -66,6 +67,8 @@ func (l *line) member(name string) any {
 		return &l.Seq
 	case "max_bytes":
 		return &l.MaxBytes
+	case "indexes":
+		return &l.Indexes
 	case "creation":
 		return &l.Creation
 	case "first_home":
@@ -119,6 +122,7 @@ func ownLine(t *pb.Tenant, at snapshot.Point, ofBackup bool) []byte {
 	if t.OwnQuota {
 		b = fmt.Appendf(b, `,"max_bytes":%d`, t.GetMaxBytes())
 	}
+	b = appendIndexes(b, t)
 	if ofBackup {
 		b = fmt.Appendf(b, `,"creation":%d,"first_home":"%s","token":"%s"`, t.Creation, t.FirstHome.Name(), at.Token)
 		history, _ := json.Marshal(spellHistory(t))
@@ -275,8 +279,8 @@ func parseLine(text []byte) (*line, error) {
 		err = errors.New(`it needs either a "home", or a "key" and a "value"`)
 	case l.Key == "":
 		l.home, err = pb.ParseRegion(l.Home)
-	case l.Home != "" || l.Epoch != 0 || l.Seq != 0 || l.MaxBytes != nil:
-		err = errors.New(`a record takes no "home", "epoch", "seq" or "max_bytes"; give its tenant a line of its own`)
+	case l.Home != "" || l.Epoch != 0 || l.Seq != 0 || l.MaxBytes != nil || l.Indexes != nil:
+		err = errors.New(`a record takes no "home", "epoch", "seq", "max_bytes" or "indexes"; give its tenant a line of its own`)
 	case l.Creation != nil || l.FirstHome != "" || l.Token != "" || l.Landmark != "" || l.History != nil || l.Numbers != nil:
 		err = errors.New(`a record takes no "creation"`)
 	case (l.Value == nil) == (l.Text == ""):
@@ -289,6 +293,11 @@ func parseLine(text []byte) (*line, error) {
 	}
 	if refusal := validate.Request(l.request()); refusal != nil {
 		return nil, refusal
+	}
+	if l.Indexes != nil {
+		if refusal := l.validIndexes(); refusal != nil {
+			return nil, refusal
+		}
 	}
 	if l.MaxBytes != nil {
 		quota := &pb.SetQuotaRequest{Tenant: l.Tenant, MaxBytes: l.MaxBytes}

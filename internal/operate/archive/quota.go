@@ -14,6 +14,15 @@ func (w *writer) widenQuota(ctx context.Context, of *pb.Tenant, own *line) error
 	return w.setQuotaIf(ctx, of, own, func(t *pb.Tenant) bool { return t.MaxBytes != nil && *t.MaxBytes < *own.MaxBytes })
 }
 
+// settle gives a tenant that has its records the rest of its own line. The indexes come first, since their rows count toward
+// the quota.
+func (w *writer) settle(ctx context.Context, of *pb.Tenant, own *line) error {
+	if err := w.settleIndexes(ctx, of, own); err != nil {
+		return err
+	}
+	return w.settleQuota(ctx, of, own)
+}
+
 // settleQuota gives a tenant the quota of its own line. If that has none, the tenant keeps what it has.
 func (w *writer) settleQuota(ctx context.Context, of *pb.Tenant, own *line) error {
 	if own.MaxBytes != nil {

@@ -78,7 +78,7 @@ func (t *restoration) restore(ctx context.Context, s *slice) error {
 	if err := t.change(ctx, kept, s.records); err != nil || s.end != "" {
 		return err
 	}
-	if err := t.settleQuota(ctx, t.tenant, &t.own); err != nil {
+	if err := t.settle(ctx, t.tenant, &t.own); err != nil {
 		return err
 	}
 	t.done.add(Totals{Tenants: 1})

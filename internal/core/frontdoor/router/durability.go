@@ -25,7 +25,7 @@ func durabilityOf(request *pb.Request, s *shard.Shard) durability {
 	switch commit := request.GetCommit(); {
 	case commit.GetBoth():
 		return inBoth
-	case commit.GetSafe():
+	case commit.GetSafe() || request.Traits().Has(pb.Defining):
 		return safe
 	case request.GetCreateTenant() == nil && request.GetSetQuota() == nil:
 		return inRegion

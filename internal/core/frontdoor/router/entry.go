@@ -63,7 +63,7 @@ func (r *Router) Do(actor string, request *pb.Request, reply func(*pb.Response))
 	}
 	switch body := request.Body.(type) {
 	case *pb.Request_CreateTenant:
-		r.jobs.askGroup(r.local.shardOf(request.Tenant()), actor, r.keyedCreation(request), reply)
+		r.jobs.askGroup(r.local.shardOf(request.Tenant()), actor, r.keyedCreation(request), r.thenDefineIndexes(actor, request, reply))
 	case *pb.Request_SetQuota:
 		r.status.SetQuota(actor, request, reply)
 	case *pb.Request_DeletionQuery:

@@ -280,6 +280,10 @@ func (w *writer) command(j *job, s *shard.Shard) *shardpb.Command {
 	case *pb.Request_SetQuota:
 		change := &shardpb.SetQuota{Request: body.SetQuota, AwaitDelivery: !w.answersQuotaAtOnce(s)}
 		return &shardpb.Command{Body: &shardpb.Command_SetQuota{SetQuota: change}}
+	case *pb.Request_PutIndex:
+		return s.SetIndex(body.PutIndex.Tenant, body.PutIndex.Name, body.PutIndex.Definition)
+	case *pb.Request_DeleteIndex:
+		return s.SetIndex(body.DeleteIndex.Tenant, body.DeleteIndex.Name, nil)
 	case *pb.Request_Resolve:
 		// A region that took over without the discard would find the item open, and could replay it. Even a deposed one may yet take over.
 		resolve := &shardpb.Resolve{Request: body.Resolve, Actor: j.Actor, AwaitDelivery: body.Resolve.Discard}

@@ -67,6 +67,7 @@ type Applier struct {
 
 	// The parts that judge commands.
 	committer committer
+	indexes   indexWriter
 	handovers handoverWriter
 	Resolver  resolver
 	inbox     inboxWriter
@@ -82,6 +83,7 @@ func (ap *Applier) Reset() {
 	ap.effects = effects{ledger: &ap.ledger}
 	ap.outbox = outboxWriter{logs: &ap.logs, losses: &ap.losses, effects: &ap.effects}
 	ap.committer = committer{undos: &ap.undos, ledger: &ap.ledger, outbox: &ap.outbox}
+	ap.indexes = indexWriter{outbox: &ap.outbox}
 	ap.handovers = handoverWriter{ledger: &ap.ledger, outbox: &ap.outbox}
 	ap.Resolver = resolver{ledger: &ap.ledger, outbox: &ap.outbox, committer: &ap.committer, handovers: &ap.handovers}
 	ap.inbox = inboxWriter{
@@ -146,6 +148,10 @@ func (ap *Applier) execute(c *Change, command *shardpb.Command) Result {
 		return c.judgeWithheld(body.WithheldCommit)
 	case *shardpb.Command_SetQuota:
 		return ap.committer.setQuota(c, body.SetQuota)
+	case *shardpb.Command_SetIndex:
+		return ap.indexes.set(c, body.SetIndex)
+	case *shardpb.Command_IndexStep:
+		ap.indexes.step(c, body.IndexStep)
 	case *shardpb.Command_Batch:
 		return ap.inbox.receive(c, body.Batch)
 	case *shardpb.Command_Create:

@@ -81,7 +81,11 @@ func (cm *committer) commit(c *Change, r *pb.CommitRequest, fingerprint uint64, 
 	if e != nil {
 		return Refused(e)
 	}
-	added, e := cm.withinQuota(c, r.Tenant, made.Ops, made.Before)
+	rows, e := c.rowsOfWrite(r.Tenant, made.Ops, made.Before, r.Ops)
+	if e != nil {
+		return Refused(e)
+	}
+	added, e := cm.withinQuota(c, r.Tenant, made.Ops, made.Before, rows)
 	if e != nil {
 		return Refused(e)
 	}
@@ -89,7 +93,7 @@ func (cm *committer) commit(c *Change, r *pb.CommitRequest, fingerprint uint64, 
 	entry.Tenant, entry.Ops = r.Tenant, made.Ops
 	entry.By = c.by
 	entry.Asked, entry.Resolves = made.Asked, r.Resolves
-	entry.Numbers = made.Numbers
+	entry.Numbers, entry.IndexRows = made.Numbers, rows
 	entry.IdempotencyKey, entry.Fingerprint = r.GetIdempotencyKey(), fingerprint
 	entry.Replaced = c.replacedByCommit(entry, made.Before)
 	offset := cm.write(c, entry, made.Before, added)

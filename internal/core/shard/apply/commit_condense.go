@@ -70,6 +70,12 @@ func condense(ops []*pb.Op) (condensed []*pb.Op, places map[string]int) {
 
 // failedAsSent turns the failures of a condensed commit into those of the operations that its client sent.
 func failedAsSent(sent []*pb.Op, condensed []*pb.FailedOp) (failed []*pb.FailedOp) {
+	if len(condensed) > 0 && condensed[0].Reason == pb.ReasonUnique { // All conditions have held.
+		for _, f := range condensed {
+			f.Op = uint32(lastOn(sent, f.Key))
+		}
+		return condensed
+	}
 	etags := map[string]string{}
 	for _, f := range condensed {
 		etags[f.Key] = f.Etag
@@ -81,4 +87,13 @@ func failedAsSent(sent []*pb.Op, condensed []*pb.FailedOp) (failed []*pb.FailedO
 		}
 	}
 	return failed
+}
+
+func lastOn(ops []*pb.Op, key string) (last int) {
+	for i, op := range ops {
+		if op.Key == key {
+			last = i
+		}
+	}
+	return last
 }

@@ -219,6 +219,7 @@ func (ef *effects) enactHandover(c *Change, origin pb.Region, offset uint64, e *
 	t.Home = h.Home
 	t.Owner = h.Owner
 	t.Epoch = h.Epoch
+	c.inheritIndexing(h.Tenant, t)
 	if h.Epoch != h.WasEpoch {
 		c.checkRise(t)
 		change := &pb.EpochChange{Epoch: h.Epoch, Owner: h.Owner, AfterSeq: t.Seq, Cause: rules.KindName(e.Kind), UnixMs: e.UnixMs}
@@ -244,6 +245,7 @@ func (ef *effects) retractHandover(c *Change, h *shardpb.Handover) {
 	t.Home = h.WasHome
 	t.Owner = h.WasOwner
 	t.Epoch = h.WasEpoch
+	c.inheritIndexing(h.Tenant, t)
 	t.ImportedEpochs -= h.ImportedEpochs
 	var base uint64
 	if h.WasEpoch == 0 {

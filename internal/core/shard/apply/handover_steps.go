@@ -47,6 +47,8 @@ func (w *handoverWriter) prepareFor(c *Change, command *shardpb.Command) {
 		w.prepare(c, body.WithheldCommit)
 	case *shardpb.Command_SetQuota:
 		w.prepare(c, body.SetQuota.GetRequest().GetTenant())
+	case *shardpb.Command_SetIndex:
+		w.prepare(c, body.SetIndex.Tenant)
 	case *shardpb.Command_Create:
 		w.prepare(c, body.Create.Tenant)
 	case *shardpb.Command_Condemn:
@@ -62,7 +64,7 @@ func (w *handoverWriter) prepareFor(c *Change, command *shardpb.Command) {
 		for Claiming(c.ShardState) && c.Err == nil {
 			w.step(c, StepTenants)
 		}
-	case *shardpb.Command_HandoverStep, *shardpb.Command_Tick, *shardpb.Command_NoteDelivery,
+	case *shardpb.Command_HandoverStep, *shardpb.Command_IndexStep, *shardpb.Command_Tick, *shardpb.Command_NoteDelivery,
 		*shardpb.Command_TenantDictionary, *shardpb.Command_Losses, *shardpb.Command_ClearLosses,
 		*shardpb.Command_Takeover, *shardpb.Command_Reconcile, *shardpb.Command_PeerRestart,
 		*shardpb.Command_EpochBumps, *shardpb.Command_BumpedIncarnation, *shardpb.Command_DisksCurrentAt:

@@ -86,6 +86,7 @@ var Kinds = [...]kind{
 	shardpb.Kind_KIND_ERASURE:    erasureKind{},
 	shardpb.Kind_KIND_DELETION:   deletionKind{},
 	shardpb.Kind_KIND_PURGE:      purgeKind{},
+	shardpb.Kind_KIND_INDEX:      indexKind{},
 }
 
 func FindKind(k shardpb.Kind) (kind, error) {

@@ -35,6 +35,7 @@ func (writeKind) enact(c *Change, l *ledgerWriter, origin pb.Region, offset uint
 		}
 		c.SetRecord(e.Tenant, op.Key, stored)
 	}
+	c.moveRows(e.Tenant, e.IndexRows.GetRemoved(), e.IndexRows.GetAdded())
 	l.keepTombstones(c, e)
 	c.keepMarks(e, 1)
 	c.keepNumbers(origin, offset, e)
@@ -60,6 +61,7 @@ func (writeKind) retract(c *Change, l *ledgerWriter, e *shardpb.Entry) {
 			c.SetRecord(e.Tenant, op.Key, e.Undo.Before[i])
 		}
 	}
+	c.moveRows(e.Tenant, e.IndexRows.GetAdded(), e.IndexRows.GetRemoved())
 	l.dropTombstones(c, e)
 	c.keepMarks(e, -1)
 	c.retractNumbers(e)

@@ -52,6 +52,7 @@ func (l *ledgerWriter) addItem(c *Change, item *shardpb.Item) *shardpb.Item {
 	e.Resolutions = nil
 	e.Dictionaries, e.RenewsDictionary = nil, false
 	e.Marks, e.Numbers = nil, nil
+	e.IndexRows = nil
 	item.Edits = len(c.EditedBy(e)) > 0
 	l.storeNewItem(c, name, item)
 	l.countOpen(c, item, 1)

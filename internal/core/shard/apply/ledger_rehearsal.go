@@ -66,7 +66,8 @@ func (c *Change) ObstacleIn(refusal *pb.Error, item *shardpb.Item) Obstacle {
 // MayBecomeRefused spares plain writes the rehearsal of those before them.
 func (c *Change) MayBecomeRefused(loaded *shardpb.Item) bool {
 	w := loaded.Write
-	return w.Asked != nil || c.current(w.Tenant).Quota.OrDefault(c.DefaultMaxBytes) != 0
+	t := c.current(w.Tenant)
+	return w.Asked != nil || t.Indexes > 0 || t.Quota.OrDefault(c.DefaultMaxBytes) != 0
 }
 
 // OpenBetween names the open items from one name up to another. It stops once they are more than MostItemsAhead.

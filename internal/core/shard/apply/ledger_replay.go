@@ -217,7 +217,11 @@ func (rs *resolver) replayWrite(c *Change, item *shardpb.Item, v rules.Verdict, 
 		w.Ops, w.Asked = made.Ops, made.Asked
 		numbers = made.Numbers
 	}
-	added, e := rs.committer.withinQuota(c, w.Tenant, w.Ops, before)
+	rows, e := c.rowsOfWrite(w.Tenant, w.Ops, before, w.Ops)
+	if e != nil {
+		return e
+	}
+	added, e := rs.committer.withinQuota(c, w.Tenant, w.Ops, before, rows)
 	if e != nil || c.dry {
 		return e
 	}
@@ -233,7 +237,7 @@ func (rs *resolver) replayWrite(c *Change, item *shardpb.Item, v rules.Verdict, 
 			Item: ledger.NameOf(item), State: ledger.Replayed, Actor: r.Actor, Order: r.Order,
 			RemadeBy: seq, Replaced: replaced, Beneath: under,
 		}},
-		Asked: w.Asked, Resolves: w.Resolves, Marks: marks, Numbers: numbers,
+		Asked: w.Asked, Resolves: w.Resolves, Marks: marks, IndexRows: rows, Numbers: numbers,
 	}, before, added)
 	if c.AfterFirstRelease {
 		rs.closeWholeOf(c, item)

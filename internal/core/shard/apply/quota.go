@@ -6,6 +6,7 @@ import (
 	"tidewell.dev/homeport/internal/core/shard/keyspace"
 	"tidewell.dev/homeport/internal/core/shard/rules"
 	"tidewell.dev/homeport/internal/core/shard/schema"
+	"tidewell.dev/homeport/internal/core/shard/shardpb"
 	"tidewell.dev/homeport/internal/core/storage"
 	"tidewell.dev/homeport/internal/core/storage/engine"
 	pb "tidewell.dev/homeport/proto/homeportv1"
@@ -13,7 +14,7 @@ import (
 
 // withinQuota returns what a write adds to its tenant, or refuses it. It never refuses one that adds no bytes,
 // so a tenant whose quota was lowered can always get back under it.
-func (cm *committer) withinQuota(c *Change, tenant string, ops []*pb.Op, before [][]byte) (keyspace.Size, *pb.Error) {
+func (cm *committer) withinQuota(c *Change, tenant string, ops []*pb.Op, before [][]byte, rows *shardpb.IndexRows) (keyspace.Size, *pb.Error) {
 	t, added := c.current(tenant), rules.Growth(ops, before)
 	if added.Records < 0 && t.Size.Records+added.Records == 0 {
 		added.Bytes = -t.Size.Bytes // A lost record whose length could not be read has left bytes behind.
@@ -22,7 +23,8 @@ func (cm *committer) withinQuota(c *Change, tenant string, ops []*pb.Op, before 
 			added.Bytes = held - t.Size.Bytes
 		}
 	}
-	if t.HasRoomFor(added, c.DefaultMaxBytes) {
+	growth := added.Bytes + growthOfIndexes(rows)
+	if t.HasRoomFor(growth, c.DefaultMaxBytes) {
 		return added, nil
 	}
 	if c.holes != nil &&
@@ -30,8 +32,8 @@ func (cm *committer) withinQuota(c *Change, tenant string, ops []*pb.Op, before 
 		c.stopReplay(c.ShardState.Outbox.End) // records that lay in holes have freed nothing
 	}
 	return keyspace.Size{}, pb.Errorf(pb.Code_CODE_QUOTA_EXCEEDED, "the tenant holds %d bytes of the %d that it may, and this write would add %d; "+
-		"delete some records, or ask an admin to raise its quota", t.Size.Bytes, t.Quota.OrDefault(c.DefaultMaxBytes)-1,
-		added.Bytes)
+		"delete some records, or ask an admin to raise its quota", t.Size.Bytes+t.IndexBytes,
+		t.Quota.OrDefault(c.DefaultMaxBytes)-1, growth)
 }
 
 // bytesAfter returns what a tenant will hold after a write, unless it will still have a stand-in.

@@ -131,6 +131,9 @@ func (rc *recovery) adopt(c *Change, survivor *shardpb.State) {
 	c.adoptExpiry(survivor)
 	rc.logs.adoptPurges(c, survivor)
 	c.emptyLater()
+	if _, found := c.firstUnfinished(""); found {
+		c.resumeIndexing("")
+	}
 	rc.ledger.reviewWatches(c)
 	loss := state.Loss
 	if state.Loss = nil; loss != nil {

@@ -38,6 +38,8 @@ type Workspace struct {
 
 	BankDictionaries *keyspace.Dictionaries
 
+	indexRoom indexRoom
+
 	holes *replica.Holes // see damage_reassembled.go
 
 	auditing bool    // see rescue_owed.go

@@ -64,7 +64,7 @@ func (s *Shared) DescribeTenant(name string, r *keyspace.Row) *pb.Tenant {
 		Name: name, Home: r.Home, FirstHome: r.FirstHome, Creation: r.Creation, FirstEpoch: r.OriginalEpoch(),
 		Owner: r.Owner, Epoch: r.Epoch, Seq: r.Seq, Shard: s.ID,
 		Records: uint64(r.Size.Records), Bytes: uint64(r.Size.Bytes), MaxBytes: r.Quota.OrDefault(s.DefaultMaxBytes).MaxBytes(),
-		OwnQuota: r.Quota != 0,
+		OwnQuota: r.Quota != 0, IndexBytes: uint64(r.IndexBytes),
 	}
 }
 

@@ -35,7 +35,8 @@ func (q Quota) OrDefault(maxBytes uint64) Quota {
 	return q
 }
 
-func (r *Row) HasRoomFor(added Size, defaultMaxBytes uint64) bool {
+// HasRoomFor reports whether the quota allows so many more bytes, of records and of the rows of indexes.
+func (r *Row) HasRoomFor(added int64, defaultMaxBytes uint64) bool {
 	q := r.Quota.OrDefault(defaultMaxBytes)
-	return q == 0 || added.Bytes <= 0 || Quota(r.Size.Bytes+added.Bytes) < q
+	return q == 0 || added <= 0 || Quota(r.Size.Bytes+r.IndexBytes+added) < q
 }

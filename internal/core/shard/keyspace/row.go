@@ -26,8 +26,13 @@ type Row struct {
 	// ImportedEpochs is how far it has been raised since, only to pass where a stranded import began.
 	ImportedEpochs uint64
 	// Its last write, or its creation.
-	LastOrigin pb.Region
 	LastOffset uint64
+	LastOrigin pb.Region
+	// Deleted says that the row is only a tombstone, which is handed over like any row until it is purged.
+	Deleted bool
+	// Indexes counts those that it has in the table of that name. Their rows take IndexBytes.
+	Indexes    uint8
+	IndexBytes int64
 	Size       Size
 	Quota      Quota
 	// Largest is the size of the largest document that was ever written to it here. An undo does not lower it,
@@ -35,8 +40,6 @@ type Row struct {
 	// may cost (MayRead), and no command may go by it.
 	Largest    uint64
 	Dictionary TenantDictionary
-	// Deleted says that the row is only a tombstone, which is handed over like any row until it is purged.
-	Deleted bool
 	// Predecessor is where the logs ended when the last tenant of its name was purged, or zeros.
 	Predecessor LogEnds
 }
@@ -54,7 +57,8 @@ func (r *Row) AppendTo(b []byte) []byte {
 	for _, n := range [...]uint64{r.Epoch, r.Seq, r.LastOffset, r.FirstEpoch, r.FirstEpochBumps, uint64(r.Size.Records), uint64(r.Size.Bytes), uint64(r.Quota), r.Largest} {
 		b = binary.AppendUvarint(b, n)
 	}
-	tellsOfDeletion := r.Deleted || r.Predecessor != LogEnds{} || r.ReplayedEpoch != 0
+	tellsOfReplay := r.ReplayedEpoch != 0 || r.Indexes != 0
+	tellsOfDeletion := r.Deleted || r.Predecessor != LogEnds{} || tellsOfReplay
 	hasDictionary := r.Dictionary.count != 0 || tellsOfDeletion
 	if r.Creation != 0 || r.ImportedEpochs != 0 || hasDictionary {
 		b = binary.AppendUvarint(b, r.Creation)
@@ -70,11 +74,14 @@ func (r *Row) AppendTo(b []byte) []byte {
 	}
 	if r.Deleted {
 		b = append(b, 1)
-	} else if r.ReplayedEpoch != 0 {
+	} else if tellsOfReplay {
 		b = append(b, 0)
 	}
-	if r.ReplayedEpoch != 0 {
+	if tellsOfReplay {
 		b = binary.AppendUvarint(b, r.ReplayedEpoch)
+	}
+	if r.Indexes != 0 {
+		b = binary.AppendUvarint(append(b, r.Indexes), uint64(r.IndexBytes))
 	}
 	return b
 }
@@ -87,11 +94,12 @@ func ParseRow(b []byte) *Row {
 		r.Owner = pb.Region(b[1])
 		r.FirstHome = pb.Region(b[2])
 		r.LastOrigin = pb.Region(b[3])
-		var records, bytes, deleted uint64
+		var records, bytes, deleted, indexes, indexBytes uint64
 		rest := Uvarints(b[4:], &r.Epoch, &r.Seq, &r.LastOffset, &r.FirstEpoch, &r.FirstEpochBumps, &records, &bytes,
 			(*uint64)(&r.Quota), &r.Largest, &r.Creation, &r.ImportedEpochs)
 		r.Dictionary, rest = parseTenantDictionary(rest)
-		Uvarints(rest, &r.Predecessor.East, &r.Predecessor.West, &deleted, &r.ReplayedEpoch)
+		Uvarints(rest, &r.Predecessor.East, &r.Predecessor.West, &deleted, &r.ReplayedEpoch, &indexes, &indexBytes)
+		r.Indexes, r.IndexBytes = uint8(indexes), int64(indexBytes)
 		r.Deleted = deleted != 0
 		r.Size = Size{int64(records), int64(bytes)}
 	}

@@ -1,6 +1,7 @@
 package mirror
 
 import (
+	"tidewell.dev/homeport/internal/core/raft/admission"
 	"tidewell.dev/homeport/internal/core/shard"
 	"tidewell.dev/homeport/internal/core/shard/apply"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
@@ -11,8 +12,13 @@ import (
 
 // step proposes one step of a long task after another. It yields to this node's clients.
 func (s *stream) step(command func(entries uint32) *shardpb.Command) {
+	s.stepCosting(apply.UndoStepEntries, command)
+}
+
+// stepCosting is for a step that is worth so many entries of a backlog.
+func (s *stream) stepCosting(cost admission.Cost, command func(entries uint32) *shardpb.Command) {
 	s.tending = true
-	s.nextStep = command
+	s.nextStep, s.nextStepCost = command, cost
 	s.mirror.admission.Spare.Await(s.mirror.takeStep)
 }
 
@@ -29,12 +35,12 @@ func (mr *Mirror) takeStep() {
 	if s == nil {
 		return
 	}
-	command := s.nextStep(mr.config.UndoStepEntries)
+	command, cost := s.nextStep(mr.config.UndoStepEntries), s.nextStepCost
 	s.nextStep = nil
-	turns.Begin(apply.UndoStepEntries)
+	turns.Begin(cost)
 	s.shard.Propose(command, func(r shard.Result) {
 		s.stepped(r) // first, so that its next step can have the next turn
-		turns.End(apply.UndoStepEntries)
+		turns.End(cost)
 	})
 }
 

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"tidewell.dev/homeport/internal/alarm"
+	"tidewell.dev/homeport/internal/core/raft/admission"
 	"tidewell.dev/homeport/internal/core/region/failover"
 	"tidewell.dev/homeport/internal/core/region/lease"
 	"tidewell.dev/homeport/internal/core/shard"
@@ -30,7 +31,8 @@ type upkeep struct {
 	tending bool
 	ticked  machine.Instant
 	// nextStep makes the step that waits for its turn (steps.go).
-	nextStep func(entries uint32) *shardpb.Command
+	nextStep     func(entries uint32) *shardpb.Command
+	nextStepCost admission.Cost
 	// leftOutSince is since when the region's lease has not covered the shard's term, though nobody is deposed, or zero.
 	leftOutSince machine.Instant
 	// takingOver says that the proposal which is out is a takeover.
@@ -172,6 +174,9 @@ func (s *stream) routine(standing lease.Standing) {
 		s.step(s.shard.EmptyStep)
 	default:
 		s.purge()
+		if !s.tending && s.shard.IndexingDue() {
+			s.stepCosting(shard.IndexStepCost, s.shard.IndexStep)
+		}
 	}
 }
 

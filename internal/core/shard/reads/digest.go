@@ -70,7 +70,7 @@ func (r *Reading) Digest(byTenant bool) *pb.Response {
 				}
 				return r.shard.Ahead.Load().Interruptions == r.View.Interruptions
 			})
-			if t != schema.Sequences || total != (sum{}) { // Release 0.3.0 lacks that table, and must get the same digest.
+			if total != (sum{}) || !slices.Contains(schema.AfterThirdRelease, t) {
 				tables[t.String()] = total
 			}
 		}

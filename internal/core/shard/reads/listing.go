@@ -33,6 +33,10 @@ func (r *Reading) listTenants(q *pb.ListTenantsRequest) *pb.Response {
 		case name == keyspace.Uncreated || t.Deleted || q.Owner.Valid() && t.Owner != q.Owner:
 		case p.Take(0):
 			item := r.shard.DescribeTenant(name, t)
+			item.Indexes = r.DescribeIndexes(name, t)
+			for _, x := range item.Indexes {
+				p.Bytes -= x.SizeVT()
+			}
 			if q.Latest {
 				item.Token, item.Numbers = r.token(name, t), r.HighestNumber(name, t, r.View.ShardState)
 			}

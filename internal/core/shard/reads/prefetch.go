@@ -18,7 +18,9 @@ func (s *Replica) PrefetchRead(p *storage.Prefetch, request *pb.Request) {
 			s.prefetchRecord(p, body.GetMany.Tenant, key)
 		}
 	case *pb.Request_List:
-		s.prefetchPage(p, body.List)
+		if body.List.Index == nil {
+			s.prefetchPage(p, body.List)
+		}
 	}
 }
 

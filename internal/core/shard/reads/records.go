@@ -34,7 +34,10 @@ func (r *Reading) listRecords(q *pb.ListRequest, scope *pb.TenantScope) *pb.Resp
 		return e.Response()
 	}
 	var list *pb.ListResponse
-	shown = r.AfterOneWrite(q.Tenant, t, shown, func() { list = r.pageOfRecords(q, r.From, "") })
+	shown = r.AfterOneWrite(q.Tenant, t, shown, func() { list, e = r.pageOfList(q, r.From, "") })
+	if e != nil {
+		return e.Response()
+	}
 	list.Epoch, list.Seq = shown.Epoch, shown.Seq
 	list.Token = r.token(q.Tenant, shown)
 	return &pb.Response{Body: &pb.Response_List{List: list}}
@@ -56,7 +59,14 @@ func spanOf(q *pb.ListRequest) (first, end string) {
 	return first, max(first, end)
 }
 
-// pageOfRecords takes the moment of a snapshot, or "".
+// pageOfList takes the moment of a snapshot, or "".
+func (r *Reading) pageOfList(q *pb.ListRequest, from storage.Reader, moment string) (*pb.ListResponse, *pb.Error) {
+	if q.Index != nil {
+		return r.pageOfIndex(q, from, moment)
+	}
+	return r.pageOfRecords(q, from, moment), nil
+}
+
 func (r *Reading) pageOfRecords(q *pb.ListRequest, from storage.Reader, moment string) *pb.ListResponse {
 	room := apply.NewPage(q.Limit)
 	list := &pb.ListResponse{Items: make([]*pb.Record, 0, min(room.Items, sharedRecords))}

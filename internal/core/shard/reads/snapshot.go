@@ -24,6 +24,8 @@ const (
 // snapshotAsked is what a request says of the snapshot that it reads.
 type snapshotAsked struct {
 	tenant string
+	// index is the one that is listed, or "".
+	index string
 	// after is the token for a first page, and moment is what every later page is read at.
 	after, moment string
 	scope         *pb.TenantScope
@@ -51,13 +53,17 @@ func (r *Reading) readSnapshot(q *pb.SnapshotRequest, scope *pb.TenantScope) *pb
 func (r *Reading) listSnapshot(q *pb.ListRequest, scope *pb.TenantScope) *pb.Response {
 	var list *pb.ListResponse
 	cursor, _ := pb.ParseListCursor(q.Cursor)
-	asked := snapshotAsked{tenant: q.Tenant, after: q.GetAfter(), moment: cursor.Moment, scope: scope}
+	asked := snapshotAsked{tenant: q.Tenant, after: q.GetAfter(), moment: cursor.Moment, scope: scope, index: q.GetIndex()}
+	var refusal *pb.Error
 	e := r.atMoment(asked, func(store *storage.Snapshot, shown *keyspace.Row, moment string) bool {
-		list = r.pageOfRecords(q, store, moment)
+		list, refusal = r.pageOfList(q, store, moment)
+		if refusal != nil {
+			return false
+		}
 		list.Epoch, list.Seq, list.Token = shown.Epoch, shown.Seq, r.token(q.Tenant, shown)
 		return list.Next != ""
 	})
-	if e != nil {
+	if e = cmp.Or(e, refusal); e != nil {
 		return e.Response()
 	}
 	return &pb.Response{Body: &pb.Response_List{List: list}}
@@ -73,7 +79,7 @@ func (r *Reading) atMoment(q snapshotAsked, read pageAt) *pb.Error {
 	case token == "":
 		return r.beginSnapshot(q, read)
 	}
-	if held := r.shard.Moments.borrow(r.momentName(q.tenant, token)); held != nil {
+	if held := r.shard.Moments.borrow(r.momentOf(q, token)); held != nil {
 		defer r.shard.Moments.giveBack(held)
 		if held.row.Identity() != reached.Identity() || held.row.FirstEpoch != reached.FirstEpoch {
 			return momentGone()
@@ -95,6 +101,13 @@ func (r *Reading) atMoment(q snapshotAsked, read pageAt) *pb.Error {
 func momentGone() *pb.Error {
 	return pb.Errorf(pb.Code_CODE_TRIMMED,
 		"the tenant has been written since that moment, which is no longer held here; begin again without it")
+}
+
+// momentOf gives each index moments of its own, since one may become ready with no write.
+func (r *Reading) momentOf(q snapshotAsked, token string) momentName {
+	name := r.momentName(q.tenant, token)
+	name.index = strings.Clone(q.index)
+	return name
 }
 
 func (r *Reading) momentName(tenant, token string) momentName {
@@ -124,18 +137,31 @@ func (r *Reading) beginSnapshot(q snapshotAsked, read pageAt) *pb.Error {
 	if r.Err != nil || !more {
 		return nil
 	}
-	name := r.momentName(q.tenant, token)
+	name := r.momentOf(q, token)
 	if held := r.shard.Moments.borrow(name); held != nil {
 		r.shard.Moments.giveBack(held)
 		return nil
 	}
 	name.tenant, name.token = strings.Clone(name.tenant), strings.Clone(name.token) // They are in borrowed memory.
-	bytes := momentBytes + store.Narrow(r.OfTenant(schema.Records, q.tenant))
+	bytes := momentBytes + store.Narrow(r.keysOfMoment(q)...)
 	kept = r.shard.Moments.hold(&moment{momentName: name, row: shown, store: store, bytes: bytes, scoped: q.scope != nil})
 	if !kept {
 		return pb.Errorf(pb.Code_CODE_OVERLOADED, "this node holds as many snapshots as it can; try again")
 	}
 	return nil
+}
+
+// keysOfMoment returns those that its later pages will read.
+func (r *Reading) keysOfMoment(q snapshotAsked) (spans []engine.Range) {
+	tables := []schema.Table{schema.Records}
+	if q.index != "" {
+		tables = append(tables, schema.Indexes, schema.IndexRows)
+	}
+	for _, t := range tables {
+		_, end := r.OfTenant(t, q.tenant)
+		spans = append(spans, engine.Range{Start: r.Named(t, q.tenant), End: end})
+	}
+	return spans
 }
 
 func (r *Reading) pageOfSnapshot(q *pb.SnapshotRequest, store *storage.Snapshot, shown *keyspace.Row) *pb.SnapshotResponse {

@@ -34,6 +34,7 @@ type momentName struct {
 	// interruptions is the view's. After another, the files may have been replaced.
 	interruptions uint64
 	tenant, token string
+	index         string // that is listed, or ""
 }
 
 type moment struct {

@@ -109,7 +109,7 @@ func (s *Source) judgeWrite(item *shardpb.Item, now present) Verdict {
 	} else {
 		v, made.Before = s.judgeRecords(item, watch)
 	}
-	if v.Conflict == NoConflict && !tenant.HasRoomFor(Growth(made.Ops, made.Before), now.DefaultQuota()) {
+	if v.Conflict == NoConflict && !tenant.HasRoomFor(Growth(made.Ops, made.Before).Bytes, now.DefaultQuota()) {
 		v.Conflict = ConflictQuota
 	}
 	return v

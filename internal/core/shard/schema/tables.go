@@ -24,6 +24,20 @@ var (
 	SpareDictionaries = declare('{', "spare_dictionaries", Derived, ByTenant, Labelled, Dispensable)
 )
 
+// The tenants' indexes.
+var (
+	// Indexes maps a tenant to its Indexes.
+	Indexes = declare('J', "indexes", Shared, ByTenant, Unlabelled, Essential)
+	// IndexRows has, after a tenant, 0 and the ID of an index, that index's rows.
+	IndexRows = declare('I', "index_rows", Shared, ByTenant, Unlabelled, Essential)
+	// UnfinishedIndexes has a key for each tenant with an index that is being built or cleared.
+	UnfinishedIndexes = declare('K', "unfinished_indexes", Shared, ByTenant, Unlabelled, Essential)
+)
+
+// AfterThirdRelease are the shared tables that release 0.3.0 lacks. A digest leaves out those that are empty, so that both
+// releases get the same.
+var AfterThirdRelease = []Table{Sequences, Indexes, IndexRows, UnfinishedIndexes}
+
 // What is kept for ever of the tenants that were deleted.
 var (
 	// Condemned has a key for each: its name, 0 and its identity. It also has a key for the name alone.

@@ -48,6 +48,8 @@ const (
 	Kind_KIND_ERASURE  Kind = 13
 	Kind_KIND_DELETION Kind = 14
 	Kind_KIND_PURGE    Kind = 15
+	// See apply/kind_index.go.
+	Kind_KIND_INDEX Kind = 30
 )
 
 // Enum value maps for Kind.
@@ -69,6 +71,7 @@ var (
 		13: "KIND_ERASURE",
 		14: "KIND_DELETION",
 		15: "KIND_PURGE",
+		30: "KIND_INDEX",
 	}
 	Kind_value = map[string]int32{
 		"KIND_WRITE":      0,
@@ -87,6 +90,7 @@ var (
 		"KIND_ERASURE":    13,
 		"KIND_DELETION":   14,
 		"KIND_PURGE":      15,
+		"KIND_INDEX":      30,
 	}
 )
 
@@ -198,6 +202,8 @@ type Command struct {
 	//	*Command_EpochBumps
 	//	*Command_ForgottenTerm
 	//	*Command_SetQuota
+	//	*Command_SetIndex
+	//	*Command_IndexStep
 	//	*Command_MatchStep
 	//	*Command_EmptyStep
 	//	*Command_Condemn
@@ -490,6 +496,24 @@ func (x *Command) GetSetQuota() *SetQuota {
 	if x != nil {
 		if x, ok := x.Body.(*Command_SetQuota); ok {
 			return x.SetQuota
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetSetIndex() *SetIndex {
+	if x != nil {
+		if x, ok := x.Body.(*Command_SetIndex); ok {
+			return x.SetIndex
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetIndexStep() *IndexStep {
+	if x != nil {
+		if x, ok := x.Body.(*Command_IndexStep); ok {
+			return x.IndexStep
 		}
 	}
 	return nil
@@ -894,6 +918,14 @@ type Command_SetQuota struct {
 	SetQuota *SetQuota `protobuf:"bytes,80,opt,name=set_quota,json=setQuota,proto3,oneof"`
 }
 
+type Command_SetIndex struct {
+	SetIndex *SetIndex `protobuf:"bytes,1600,opt,name=set_index,json=setIndex,proto3,oneof"`
+}
+
+type Command_IndexStep struct {
+	IndexStep *IndexStep `protobuf:"bytes,1601,opt,name=index_step,json=indexStep,proto3,oneof"`
+}
+
 type Command_MatchStep struct {
 	MatchStep *Step `protobuf:"bytes,62,opt,name=match_step,json=matchStep,proto3,oneof"`
 }
@@ -1012,6 +1044,10 @@ func (*Command_EpochBumps) isCommand_Body() {}
 func (*Command_ForgottenTerm) isCommand_Body() {}
 
 func (*Command_SetQuota) isCommand_Body() {}
+
+func (*Command_SetIndex) isCommand_Body() {}
+
+func (*Command_IndexStep) isCommand_Body() {}
 
 func (*Command_MatchStep) isCommand_Body() {}
 
@@ -3455,7 +3491,10 @@ type Entry struct {
 	// Of such a takeover, and of a claim.
 	Claims *Claims `protobuf:"bytes,621,opt,name=claims,proto3" json:"claims,omitempty"`
 	// Of a client's write: as in its Command. A replay's author is in its first resolution.
-	By            string `protobuf:"bytes,63,opt,name=by,proto3" json:"by,omitempty"`
+	By string `protobuf:"bytes,63,opt,name=by,proto3" json:"by,omitempty"`
+	// The rows of its tenant's indexes that it changes. See apply/indexes.go.
+	IndexRows     *IndexRows `protobuf:"bytes,90,opt,name=index_rows,json=indexRows,proto3" json:"index_rows,omitempty"`
+	Indexing      *Indexing  `protobuf:"bytes,91,opt,name=indexing,proto3" json:"indexing,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3859,6 +3898,20 @@ func (x *Entry) GetBy() string {
 		return x.By
 	}
 	return ""
+}
+
+func (x *Entry) GetIndexRows() *IndexRows {
+	if x != nil {
+		return x.IndexRows
+	}
+	return nil
+}
+
+func (x *Entry) GetIndexing() *Indexing {
+	if x != nil {
+		return x.Indexing
+	}
+	return nil
 }
 
 // Identity tells the tenants of one name apart. See scope.go.
@@ -6484,7 +6537,9 @@ type State struct {
 	// Until then, this counts the entries that were applied at level 4 or higher.
 	EntriesUnaligned uint64 `protobuf:"varint,1481,opt,name=entries_unaligned,json=entriesUnaligned,proto3" json:"entries_unaligned,omitempty"`
 	// The feature level by whose rules commands are applied. It is zero below level 4. See level.go.
-	Level         uint32 `protobuf:"varint,995,opt,name=level,proto3" json:"level,omitempty"`
+	Level uint32 `protobuf:"varint,995,opt,name=level,proto3" json:"level,omitempty"`
+	// If set, tenants from this name on may have an index that this region must take a step of.
+	IndexFrom     *string `protobuf:"bytes,1600,opt,name=index_from,json=indexFrom,proto3,oneof" json:"index_from,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -7014,6 +7069,13 @@ func (x *State) GetLevel() uint32 {
 		return x.Level
 	}
 	return 0
+}
+
+func (x *State) GetIndexFrom() string {
+	if x != nil && x.IndexFrom != nil {
+		return *x.IndexFrom
+	}
+	return ""
 }
 
 // Leftover says that a deleted tenant's dictionaries were kept, since another's lost write under its name may need them.
@@ -8187,6 +8249,438 @@ func (x *Claims) GetNext() string {
 	return ""
 }
 
+// SetIndex defines an index, or with no definition drops it.
+type SetIndex struct {
+	state         protoimpl.MessageState      `protogen:"open.v1"`
+	Tenant        string                      `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	Name          string                      `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	Definition    *homeportv1.IndexDefinition `protobuf:"bytes,3,opt,name=definition,proto3" json:"definition,omitempty"`
+	Step          *IndexStep                  `protobuf:"bytes,4,opt,name=step,proto3" json:"step,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetIndex) Reset() {
+	*x = SetIndex{}
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[77]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetIndex) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetIndex) ProtoMessage() {}
+
+func (x *SetIndex) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[77]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetIndex.ProtoReflect.Descriptor instead.
+func (*SetIndex) Descriptor() ([]byte, []int) {
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{77}
+}
+
+func (x *SetIndex) GetTenant() string {
+	if x != nil {
+		return x.Tenant
+	}
+	return ""
+}
+
+func (x *SetIndex) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *SetIndex) GetDefinition() *homeportv1.IndexDefinition {
+	if x != nil {
+		return x.Definition
+	}
+	return nil
+}
+
+func (x *SetIndex) GetStep() *IndexStep {
+	if x != nil {
+		return x.Step
+	}
+	return nil
+}
+
+// IndexStep builds or clears some of an index.
+type IndexStep struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The most that it may take.
+	Records uint32 `protobuf:"varint,1,opt,name=records,proto3" json:"records,omitempty"`
+	// Those that the leader knows to be lost: each a tenant, a zero and a key.
+	LostRecords   []string `protobuf:"bytes,2,rep,name=lost_records,json=lostRecords,proto3" json:"lost_records,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *IndexStep) Reset() {
+	*x = IndexStep{}
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[78]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *IndexStep) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*IndexStep) ProtoMessage() {}
+
+func (x *IndexStep) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[78]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use IndexStep.ProtoReflect.Descriptor instead.
+func (*IndexStep) Descriptor() ([]byte, []int) {
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{78}
+}
+
+func (x *IndexStep) GetRecords() uint32 {
+	if x != nil {
+		return x.Records
+	}
+	return 0
+}
+
+func (x *IndexStep) GetLostRecords() []string {
+	if x != nil {
+		return x.LostRecords
+	}
+	return nil
+}
+
+// Indexes are a tenant's, in the order of their IDs.
+type Indexes struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	All           []*Index               `protobuf:"bytes,1,rep,name=all,proto3" json:"all,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Indexes) Reset() {
+	*x = Indexes{}
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[79]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Indexes) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Indexes) ProtoMessage() {}
+
+func (x *Indexes) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[79]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Indexes.ProtoReflect.Descriptor instead.
+func (*Indexes) Descriptor() ([]byte, []int) {
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{79}
+}
+
+func (x *Indexes) GetAll() []*Index {
+	if x != nil {
+		return x.All
+	}
+	return nil
+}
+
+type Index struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The byte that begins its rows.
+	Id uint32 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	// Both are unset once it is dropped.
+	Name       string                      `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	Definition *homeportv1.IndexDefinition `protobuf:"bytes,3,opt,name=definition,proto3" json:"definition,omitempty"`
+	// While it is being built, the first key that it does not cover yet.
+	BuildFrom *string `protobuf:"bytes,4,opt,name=build_from,json=buildFrom,proto3,oneof" json:"build_from,omitempty"`
+	// It is dropped or has failed, and may still have rows.
+	Clearing      bool     `protobuf:"varint,5,opt,name=clearing,proto3" json:"clearing,omitempty"`
+	Failure       string   `protobuf:"bytes,6,opt,name=failure,proto3" json:"failure,omitempty"`
+	FailedKeys    []string `protobuf:"bytes,7,rep,name=failed_keys,json=failedKeys,proto3" json:"failed_keys,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Index) Reset() {
+	*x = Index{}
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[80]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Index) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Index) ProtoMessage() {}
+
+func (x *Index) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[80]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Index.ProtoReflect.Descriptor instead.
+func (*Index) Descriptor() ([]byte, []int) {
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{80}
+}
+
+func (x *Index) GetId() uint32 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *Index) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Index) GetDefinition() *homeportv1.IndexDefinition {
+	if x != nil {
+		return x.Definition
+	}
+	return nil
+}
+
+func (x *Index) GetBuildFrom() string {
+	if x != nil && x.BuildFrom != nil {
+		return *x.BuildFrom
+	}
+	return ""
+}
+
+func (x *Index) GetClearing() bool {
+	if x != nil {
+		return x.Clearing
+	}
+	return false
+}
+
+func (x *Index) GetFailure() string {
+	if x != nil {
+		return x.Failure
+	}
+	return ""
+}
+
+func (x *Index) GetFailedKeys() []string {
+	if x != nil {
+		return x.FailedKeys
+	}
+	return nil
+}
+
+// Indexing is one index before and after an entry.
+type Indexing struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Was   *Index                 `protobuf:"bytes,1,opt,name=was,proto3" json:"was,omitempty"`
+	Now   *Index                 `protobuf:"bytes,2,opt,name=now,proto3" json:"now,omitempty"`
+	// A client has defined or dropped it. Otherwise this is a step.
+	Defines       bool `protobuf:"varint,3,opt,name=defines,proto3" json:"defines,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Indexing) Reset() {
+	*x = Indexing{}
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[81]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Indexing) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Indexing) ProtoMessage() {}
+
+func (x *Indexing) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[81]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Indexing.ProtoReflect.Descriptor instead.
+func (*Indexing) Descriptor() ([]byte, []int) {
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{81}
+}
+
+func (x *Indexing) GetWas() *Index {
+	if x != nil {
+		return x.Was
+	}
+	return nil
+}
+
+func (x *Indexing) GetNow() *Index {
+	if x != nil {
+		return x.Now
+	}
+	return nil
+}
+
+func (x *Indexing) GetDefines() bool {
+	if x != nil {
+		return x.Defines
+	}
+	return false
+}
+
+type IndexRows struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Removed       []*IndexRow            `protobuf:"bytes,1,rep,name=removed,proto3" json:"removed,omitempty"`
+	Added         []*IndexRow            `protobuf:"bytes,2,rep,name=added,proto3" json:"added,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *IndexRows) Reset() {
+	*x = IndexRows{}
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[82]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *IndexRows) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*IndexRows) ProtoMessage() {}
+
+func (x *IndexRows) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[82]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use IndexRows.ProtoReflect.Descriptor instead.
+func (*IndexRows) Descriptor() ([]byte, []int) {
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{82}
+}
+
+func (x *IndexRows) GetRemoved() []*IndexRow {
+	if x != nil {
+		return x.Removed
+	}
+	return nil
+}
+
+func (x *IndexRows) GetAdded() []*IndexRow {
+	if x != nil {
+		return x.Added
+	}
+	return nil
+}
+
+// IndexRow is as package index makes it. The key begins with the ID of its index.
+type IndexRow struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Key           []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	Value         []byte                 `protobuf:"bytes,2,opt,name=value,proto3" json:"value,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *IndexRow) Reset() {
+	*x = IndexRow{}
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[83]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *IndexRow) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*IndexRow) ProtoMessage() {}
+
+func (x *IndexRow) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[83]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use IndexRow.ProtoReflect.Descriptor instead.
+func (*IndexRow) Descriptor() ([]byte, []int) {
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{83}
+}
+
+func (x *IndexRow) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *IndexRow) GetValue() []byte {
+	if x != nil {
+		return x.Value
+	}
+	return nil
+}
+
 type Histories_QuotaNote struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Within its table.
@@ -8198,7 +8692,7 @@ type Histories_QuotaNote struct {
 
 func (x *Histories_QuotaNote) Reset() {
 	*x = Histories_QuotaNote{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[77]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[84]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8210,7 +8704,7 @@ func (x *Histories_QuotaNote) String() string {
 func (*Histories_QuotaNote) ProtoMessage() {}
 
 func (x *Histories_QuotaNote) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[77]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[84]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8244,7 +8738,7 @@ var File_internal_core_shard_shardpb_shard_proto protoreflect.FileDescriptor
 
 const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\n" +
-	"'internal/core/shard/shardpb/shard.proto\x12\x0ehomeport.shard\x1a-internal/core/shard/ownership/ownership.proto\x1a\x16homeportv1/admin.proto\x1a\x15homeportv1/data.proto\x1a\x19homeportv1/homeport.proto\"\xcc\x17\n" +
+	"'internal/core/shard/shardpb/shard.proto\x12\x0ehomeport.shard\x1a-internal/core/shard/ownership/ownership.proto\x1a\x16homeportv1/admin.proto\x1a\x15homeportv1/data.proto\x1a\x19homeportv1/homeport.proto\"\xc3\x18\n" +
 	"\aCommand\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x17\n" +
 	"\aunix_ms\x18\x02 \x01(\x03R\x06unixMs\x124\n" +
@@ -8269,7 +8763,10 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\vepoch_bumps\x182 \x01(\x04H\x00R\n" +
 	"epochBumps\x12'\n" +
 	"\x0eforgotten_term\x185 \x01(\x04H\x00R\rforgottenTerm\x127\n" +
-	"\tset_quota\x18P \x01(\v2\x18.homeport.shard.SetQuotaH\x00R\bsetQuota\x125\n" +
+	"\tset_quota\x18P \x01(\v2\x18.homeport.shard.SetQuotaH\x00R\bsetQuota\x128\n" +
+	"\tset_index\x18\xc0\f \x01(\v2\x18.homeport.shard.SetIndexH\x00R\bsetIndex\x12;\n" +
+	"\n" +
+	"index_step\x18\xc1\f \x01(\v2\x19.homeport.shard.IndexStepH\x00R\tindexStep\x125\n" +
 	"\n" +
 	"match_step\x18> \x01(\v2\x14.homeport.shard.StepH\x00R\tmatchStep\x126\n" +
 	"\n" +
@@ -8523,7 +9020,7 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\tLostValue\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\rR\x04size\x12\x10\n" +
-	"\x03crc\x18\x03 \x01(\aR\x03crc\"\xbf\x10\n" +
+	"\x03crc\x18\x03 \x01(\aR\x03crc\"\xaf\x11\n" +
 	"\x05Entry\x12(\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x14.homeport.shard.KindR\x04kind\x12\x17\n" +
 	"\aunix_ms\x18\x02 \x01(\x03R\x06unixMs\x12\x16\n" +
@@ -8586,7 +9083,10 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\n" +
 	"claim_rule\x18\xec\x04 \x01(\v2\x19.homeport.shard.ClaimRuleR\tclaimRule\x12/\n" +
 	"\x06claims\x18\xed\x04 \x01(\v2\x16.homeport.shard.ClaimsR\x06claims\x12\x0e\n" +
-	"\x02by\x18? \x01(\tR\x02byB\f\n" +
+	"\x02by\x18? \x01(\tR\x02by\x128\n" +
+	"\n" +
+	"index_rows\x18Z \x01(\v2\x19.homeport.shard.IndexRowsR\tindexRows\x124\n" +
+	"\bindexing\x18[ \x01(\v2\x18.homeport.shard.IndexingR\bindexingB\f\n" +
 	"\n" +
 	"_max_bytesB\x10\n" +
 	"\x0e_was_max_bytes\"Z\n" +
@@ -8821,7 +9321,7 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\x06branch\x18\x03 \x01(\fR\x06branch\x124\n" +
 	"\tparted_at\x18\x04 \x01(\v2\x17.homeport.shard.LogEndsR\bpartedAt\"$\n" +
 	"\fSameKeyItems\x12\x14\n" +
-	"\x05items\x18\x01 \x03(\fR\x05items\"\xab\x19\n" +
+	"\x05items\x18\x01 \x03(\fR\x05items\"\xdf\x19\n" +
 	"\x05State\x12?\n" +
 	"\vshard_state\x18\x01 \x01(\v2\x1e.homeport.ownership.ShardStateR\n" +
 	"shardState\x12#\n" +
@@ -8913,11 +9413,14 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\tleftovers\x18\xe2\a \x03(\v2\x18.homeport.shard.LeftoverR\tleftovers\x12\x19\n" +
 	"\aaligned\x18\xc8\v \x01(\bR\aaligned\x12,\n" +
 	"\x11entries_unaligned\x18\xc9\v \x01(\x04R\x10entriesUnaligned\x12\x15\n" +
-	"\x05level\x18\xe3\a \x01(\rR\x05levelB\x14\n" +
+	"\x05level\x18\xe3\a \x01(\rR\x05level\x12#\n" +
+	"\n" +
+	"index_from\x18\xc0\f \x01(\tH\x04R\tindexFrom\x88\x01\x01B\x14\n" +
 	"\x12_review_watches_atB\r\n" +
 	"\v_match_fromB\x1e\n" +
 	"\x1c_delivered_before_abandoningB\r\n" +
-	"\v_raise_from\"U\n" +
+	"\v_raise_fromB\r\n" +
+	"\v_index_from\"U\n" +
 	"\bLeftover\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x121\n" +
 	"\adropped\x18\x02 \x01(\v2\x17.homeport.shard.LogEndsR\adropped\"\\\n" +
@@ -9017,7 +9520,42 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\x04from\x18\x02 \x01(\tH\x00R\x04from\x88\x01\x01\x12\x17\n" +
 	"\x04next\x18\x03 \x01(\tH\x01R\x04next\x88\x01\x01B\a\n" +
 	"\x05_fromB\a\n" +
-	"\x05_next*\x9c\x02\n" +
+	"\x05_next\"\xa3\x01\n" +
+	"\bSetIndex\x12\x16\n" +
+	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x12\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\x12<\n" +
+	"\n" +
+	"definition\x18\x03 \x01(\v2\x1c.homeport.v1.IndexDefinitionR\n" +
+	"definition\x12-\n" +
+	"\x04step\x18\x04 \x01(\v2\x19.homeport.shard.IndexStepR\x04step\"H\n" +
+	"\tIndexStep\x12\x18\n" +
+	"\arecords\x18\x01 \x01(\rR\arecords\x12!\n" +
+	"\flost_records\x18\x02 \x03(\tR\vlostRecords\"2\n" +
+	"\aIndexes\x12'\n" +
+	"\x03all\x18\x01 \x03(\v2\x15.homeport.shard.IndexR\x03all\"\xf3\x01\n" +
+	"\x05Index\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\x12<\n" +
+	"\n" +
+	"definition\x18\x03 \x01(\v2\x1c.homeport.v1.IndexDefinitionR\n" +
+	"definition\x12\"\n" +
+	"\n" +
+	"build_from\x18\x04 \x01(\tH\x00R\tbuildFrom\x88\x01\x01\x12\x1a\n" +
+	"\bclearing\x18\x05 \x01(\bR\bclearing\x12\x18\n" +
+	"\afailure\x18\x06 \x01(\tR\afailure\x12\x1f\n" +
+	"\vfailed_keys\x18\a \x03(\tR\n" +
+	"failedKeysB\r\n" +
+	"\v_build_from\"v\n" +
+	"\bIndexing\x12'\n" +
+	"\x03was\x18\x01 \x01(\v2\x15.homeport.shard.IndexR\x03was\x12'\n" +
+	"\x03now\x18\x02 \x01(\v2\x15.homeport.shard.IndexR\x03now\x12\x18\n" +
+	"\adefines\x18\x03 \x01(\bR\adefines\"o\n" +
+	"\tIndexRows\x122\n" +
+	"\aremoved\x18\x01 \x03(\v2\x18.homeport.shard.IndexRowR\aremoved\x12.\n" +
+	"\x05added\x18\x02 \x03(\v2\x18.homeport.shard.IndexRowR\x05added\"2\n" +
+	"\bIndexRow\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value*\xac\x02\n" +
 	"\x04Kind\x12\x0e\n" +
 	"\n" +
 	"KIND_WRITE\x10\x00\x12\x11\n" +
@@ -9040,7 +9578,9 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\fKIND_ERASURE\x10\r\x12\x11\n" +
 	"\rKIND_DELETION\x10\x0e\x12\x0e\n" +
 	"\n" +
-	"KIND_PURGE\x10\x0fB3Z1tidewell.dev/homeport/internal/core/shard/shardpbb\x06proto3"
+	"KIND_PURGE\x10\x0f\x12\x0e\n" +
+	"\n" +
+	"KIND_INDEX\x10\x1eB3Z1tidewell.dev/homeport/internal/core/shard/shardpbb\x06proto3"
 
 var (
 	file_internal_core_shard_shardpb_shard_proto_rawDescOnce sync.Once
@@ -9055,7 +9595,7 @@ func file_internal_core_shard_shardpb_shard_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_core_shard_shardpb_shard_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_core_shard_shardpb_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 78)
+var file_internal_core_shard_shardpb_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 85)
 var file_internal_core_shard_shardpb_shard_proto_goTypes = []any{
 	(Kind)(0),                          // 0: homeport.shard.Kind
 	(Purge_Stage)(0),                   // 1: homeport.shard.Purge.Stage
@@ -9136,23 +9676,31 @@ var file_internal_core_shard_shardpb_shard_proto_goTypes = []any{
 	(*TenantDictionary)(nil),           // 76: homeport.shard.TenantDictionary
 	(*ClaimRule)(nil),                  // 77: homeport.shard.ClaimRule
 	(*Claims)(nil),                     // 78: homeport.shard.Claims
-	(*Histories_QuotaNote)(nil),        // 79: homeport.shard.Histories.QuotaNote
-	(*homeportv1.CommitRequest)(nil),   // 80: homeport.v1.CommitRequest
-	(*homeportv1.DeletionStep)(nil),    // 81: homeport.v1.DeletionStep
-	(*homeportv1.TenantScope)(nil),     // 82: homeport.v1.TenantScope
-	(homeportv1.Region)(0),             // 83: homeport.v1.Region
-	(*homeportv1.SetQuotaRequest)(nil), // 84: homeport.v1.SetQuotaRequest
-	(*homeportv1.ResolveRequest)(nil),  // 85: homeport.v1.ResolveRequest
-	(*homeportv1.ReplayStep)(nil),      // 86: homeport.v1.ReplayStep
-	(*ownership.ShardState)(nil),       // 87: homeport.ownership.ShardState
-	(*homeportv1.Tenant)(nil),          // 88: homeport.v1.Tenant
-	(*homeportv1.Op)(nil),              // 89: homeport.v1.Op
-	(*homeportv1.LossWindow)(nil),      // 90: homeport.v1.LossWindow
-	(homeportv1.StrandedState)(0),      // 91: homeport.v1.StrandedState
-	(*homeportv1.Loss)(nil),            // 92: homeport.v1.Loss
+	(*SetIndex)(nil),                   // 79: homeport.shard.SetIndex
+	(*IndexStep)(nil),                  // 80: homeport.shard.IndexStep
+	(*Indexes)(nil),                    // 81: homeport.shard.Indexes
+	(*Index)(nil),                      // 82: homeport.shard.Index
+	(*Indexing)(nil),                   // 83: homeport.shard.Indexing
+	(*IndexRows)(nil),                  // 84: homeport.shard.IndexRows
+	(*IndexRow)(nil),                   // 85: homeport.shard.IndexRow
+	(*Histories_QuotaNote)(nil),        // 86: homeport.shard.Histories.QuotaNote
+	(*homeportv1.CommitRequest)(nil),   // 87: homeport.v1.CommitRequest
+	(*homeportv1.DeletionStep)(nil),    // 88: homeport.v1.DeletionStep
+	(*homeportv1.TenantScope)(nil),     // 89: homeport.v1.TenantScope
+	(homeportv1.Region)(0),             // 90: homeport.v1.Region
+	(*homeportv1.SetQuotaRequest)(nil), // 91: homeport.v1.SetQuotaRequest
+	(*homeportv1.ResolveRequest)(nil),  // 92: homeport.v1.ResolveRequest
+	(*homeportv1.ReplayStep)(nil),      // 93: homeport.v1.ReplayStep
+	(*ownership.ShardState)(nil),       // 94: homeport.ownership.ShardState
+	(*homeportv1.Tenant)(nil),          // 95: homeport.v1.Tenant
+	(*homeportv1.Op)(nil),              // 96: homeport.v1.Op
+	(*homeportv1.LossWindow)(nil),      // 97: homeport.v1.LossWindow
+	(homeportv1.StrandedState)(0),      // 98: homeport.v1.StrandedState
+	(*homeportv1.Loss)(nil),            // 99: homeport.v1.Loss
+	(*homeportv1.IndexDefinition)(nil), // 100: homeport.v1.IndexDefinition
 }
 var file_internal_core_shard_shardpb_shard_proto_depIdxs = []int32{
-	80,  // 0: homeport.shard.Command.commit:type_name -> homeport.v1.CommitRequest
+	87,  // 0: homeport.shard.Command.commit:type_name -> homeport.v1.CommitRequest
 	11,  // 1: homeport.shard.Command.batch:type_name -> homeport.shard.Batch
 	6,   // 2: homeport.shard.Command.create:type_name -> homeport.shard.Create
 	8,   // 3: homeport.shard.Command.move:type_name -> homeport.shard.Move
@@ -9169,156 +9717,168 @@ var file_internal_core_shard_shardpb_shard_proto_depIdxs = []int32{
 	74,  // 14: homeport.shard.Command.losses:type_name -> homeport.shard.Losses
 	75,  // 15: homeport.shard.Command.clear_losses:type_name -> homeport.shard.ClearLosses
 	7,   // 16: homeport.shard.Command.set_quota:type_name -> homeport.shard.SetQuota
-	23,  // 17: homeport.shard.Command.match_step:type_name -> homeport.shard.Step
-	23,  // 18: homeport.shard.Command.empty_step:type_name -> homeport.shard.Step
-	81,  // 19: homeport.shard.Command.condemn:type_name -> homeport.v1.DeletionStep
-	37,  // 20: homeport.shard.Command.purge_step:type_name -> homeport.shard.PurgeStep
-	26,  // 21: homeport.shard.Command.rescue:type_name -> homeport.shard.Rescue
-	23,  // 22: homeport.shard.Command.preserve_log:type_name -> homeport.shard.Step
-	25,  // 23: homeport.shard.Command.lost_entries:type_name -> homeport.shard.LostEntries
-	28,  // 24: homeport.shard.Command.restore:type_name -> homeport.shard.Restore
-	29,  // 25: homeport.shard.Command.set_aside:type_name -> homeport.shard.SetAside
-	12,  // 26: homeport.shard.Command.peer_restart:type_name -> homeport.shard.PeerRestart
-	23,  // 27: homeport.shard.Command.note_delivery:type_name -> homeport.shard.Step
-	23,  // 28: homeport.shard.Command.note_successor:type_name -> homeport.shard.Step
-	20,  // 29: homeport.shard.Command.keep_fork:type_name -> homeport.shard.KeepFork
-	23,  // 30: homeport.shard.Command.handover_step:type_name -> homeport.shard.Step
-	19,  // 31: homeport.shard.Command.extend_histories:type_name -> homeport.shard.Histories
-	76,  // 32: homeport.shard.Command.offered:type_name -> homeport.shard.TenantDictionary
-	5,   // 33: homeport.shard.Command.delivery:type_name -> homeport.shard.Delivery
-	4,   // 34: homeport.shard.Command.lost:type_name -> homeport.shard.LostRecord
-	82,  // 35: homeport.shard.Command.scope:type_name -> homeport.v1.TenantScope
-	82,  // 36: homeport.shard.Command.proposed_for:type_name -> homeport.v1.TenantScope
-	3,   // 37: homeport.shard.Command.time_passed:type_name -> homeport.shard.TimePassed
-	83,  // 38: homeport.shard.Create.home:type_name -> homeport.v1.Region
-	84,  // 39: homeport.shard.SetQuota.request:type_name -> homeport.v1.SetQuotaRequest
-	83,  // 40: homeport.shard.Move.to:type_name -> homeport.v1.Region
-	85,  // 41: homeport.shard.Resolve.request:type_name -> homeport.v1.ResolveRequest
-	86,  // 42: homeport.shard.ReplayClean.step:type_name -> homeport.v1.ReplayStep
-	83,  // 43: homeport.shard.Batch.origin:type_name -> homeport.v1.Region
-	14,  // 44: homeport.shard.Tick.backlog:type_name -> homeport.shard.Backlog
-	15,  // 45: homeport.shard.Backlog.parts:type_name -> homeport.shard.BacklogPart
-	87,  // 46: homeport.shard.Reconcile.peer_shard:type_name -> homeport.ownership.ShardState
-	17,  // 47: homeport.shard.Reconcile.peer_standing:type_name -> homeport.shard.PeerStanding
-	18,  // 48: homeport.shard.Reconcile.word:type_name -> homeport.shard.Word
-	88,  // 49: homeport.shard.Histories.tenants:type_name -> homeport.v1.Tenant
-	79,  // 50: homeport.shard.Histories.quota_notes:type_name -> homeport.shard.Histories.QuotaNote
-	18,  // 51: homeport.shard.KeepFork.word:type_name -> homeport.shard.Word
-	18,  // 52: homeport.shard.Vouch.word:type_name -> homeport.shard.Word
-	18,  // 53: homeport.shard.Takeover.word:type_name -> homeport.shard.Word
-	32,  // 54: homeport.shard.Salvage.entries:type_name -> homeport.shard.Entry
-	83,  // 55: homeport.shard.Salvage.origin:type_name -> homeport.v1.Region
-	64,  // 56: homeport.shard.Salvage.parted_at:type_name -> homeport.shard.LogEnds
-	54,  // 57: homeport.shard.Rescue.items:type_name -> homeport.shard.Item
-	54,  // 58: homeport.shard.Rescue.decisions:type_name -> homeport.shard.Item
-	54,  // 59: homeport.shard.Rescue.deferred:type_name -> homeport.shard.Item
-	61,  // 60: homeport.shard.Seed.state:type_name -> homeport.shard.State
-	31,  // 61: homeport.shard.Seed.lost:type_name -> homeport.shard.LostValue
-	31,  // 62: homeport.shard.SetAside.items:type_name -> homeport.shard.LostValue
-	52,  // 63: homeport.shard.Lacking.decided:type_name -> homeport.shard.Resolution
-	0,   // 64: homeport.shard.Entry.kind:type_name -> homeport.shard.Kind
-	89,  // 65: homeport.shard.Entry.ops:type_name -> homeport.v1.Op
-	50,  // 66: homeport.shard.Entry.undo:type_name -> homeport.shard.Undo
-	83,  // 67: homeport.shard.Entry.first_home:type_name -> homeport.v1.Region
-	51,  // 68: homeport.shard.Entry.handovers:type_name -> homeport.shard.Handover
-	52,  // 69: homeport.shard.Entry.resolutions:type_name -> homeport.shard.Resolution
-	90,  // 70: homeport.shard.Entry.loss:type_name -> homeport.v1.LossWindow
-	39,  // 71: homeport.shard.Entry.asked:type_name -> homeport.shard.Asked
-	44,  // 72: homeport.shard.Entry.marks:type_name -> homeport.shard.MarkChange
-	41,  // 73: homeport.shard.Entry.numbers:type_name -> homeport.shard.NumbersChange
-	54,  // 74: homeport.shard.Entry.rescued:type_name -> homeport.shard.Item
-	45,  // 75: homeport.shard.Entry.piece_of:type_name -> homeport.shard.KeyedRequest
-	64,  // 76: homeport.shard.Entry.keys_through:type_name -> homeport.shard.LogEnds
-	64,  // 77: homeport.shard.Entry.keys_unguarded:type_name -> homeport.shard.LogEnds
-	34,  // 78: homeport.shard.Entry.removal:type_name -> homeport.shard.Removal
-	46,  // 79: homeport.shard.Entry.settings:type_name -> homeport.shard.Setting
-	54,  // 80: homeport.shard.Entry.decisions:type_name -> homeport.shard.Item
-	71,  // 81: homeport.shard.Entry.order:type_name -> homeport.shard.OrderRecord
-	54,  // 82: homeport.shard.Entry.deferred:type_name -> homeport.shard.Item
-	77,  // 83: homeport.shard.Entry.claim_rule:type_name -> homeport.shard.ClaimRule
-	78,  // 84: homeport.shard.Entry.claims:type_name -> homeport.shard.Claims
-	83,  // 85: homeport.shard.Identity.first_home:type_name -> homeport.v1.Region
-	33,  // 86: homeport.shard.Removal.condemned:type_name -> homeport.shard.Identity
-	35,  // 87: homeport.shard.Removal.was:type_name -> homeport.shard.Deletion
-	35,  // 88: homeport.shard.Removal.now:type_name -> homeport.shard.Deletion
-	83,  // 89: homeport.shard.Deletion.origin:type_name -> homeport.v1.Region
-	64,  // 90: homeport.shard.Deletion.through:type_name -> homeport.shard.LogEnds
-	1,   // 91: homeport.shard.Purge.stage:type_name -> homeport.shard.Purge.Stage
-	33,  // 92: homeport.shard.Purge.only:type_name -> homeport.shard.Identity
-	23,  // 93: homeport.shard.PurgeStep.step:type_name -> homeport.shard.Step
-	64,  // 94: homeport.shard.LogPurge.through:type_name -> homeport.shard.LogEnds
-	83,  // 95: homeport.shard.Numbers.last_origin:type_name -> homeport.v1.Region
-	40,  // 96: homeport.shard.NumbersChange.was:type_name -> homeport.shard.Numbers
-	40,  // 97: homeport.shard.NumbersChange.now:type_name -> homeport.shard.Numbers
-	42,  // 98: homeport.shard.NumbersChange.counts:type_name -> homeport.shard.CountChange
-	43,  // 99: homeport.shard.MarkChange.was:type_name -> homeport.shard.Mark
-	43,  // 100: homeport.shard.MarkChange.now:type_name -> homeport.shard.Mark
-	0,   // 101: homeport.shard.Setting.kind:type_name -> homeport.shard.Kind
-	47,  // 102: homeport.shard.Setting.decision:type_name -> homeport.shard.Decision
-	47,  // 103: homeport.shard.Setting.was:type_name -> homeport.shard.Decision
-	83,  // 104: homeport.shard.Decision.origin:type_name -> homeport.v1.Region
-	47,  // 105: homeport.shard.Decision.again:type_name -> homeport.shard.Decision
-	83,  // 106: homeport.shard.Decision.first_home:type_name -> homeport.v1.Region
-	83,  // 107: homeport.shard.Decision.home:type_name -> homeport.v1.Region
-	47,  // 108: homeport.shard.Decision.earlier:type_name -> homeport.shard.Decision
-	49,  // 109: homeport.shard.KeyList.stranded:type_name -> homeport.shard.FirstStranded
-	64,  // 110: homeport.shard.KeyList.through:type_name -> homeport.shard.LogEnds
-	64,  // 111: homeport.shard.KeyList.shared:type_name -> homeport.shard.LogEnds
-	83,  // 112: homeport.shard.Undo.last_origin:type_name -> homeport.v1.Region
-	83,  // 113: homeport.shard.Handover.home:type_name -> homeport.v1.Region
-	83,  // 114: homeport.shard.Handover.owner:type_name -> homeport.v1.Region
-	83,  // 115: homeport.shard.Handover.was_home:type_name -> homeport.v1.Region
-	83,  // 116: homeport.shard.Handover.was_owner:type_name -> homeport.v1.Region
-	91,  // 117: homeport.shard.Resolution.state:type_name -> homeport.v1.StrandedState
-	53,  // 118: homeport.shard.Resolution.beneath:type_name -> homeport.shard.Beneath
-	32,  // 119: homeport.shard.Item.write:type_name -> homeport.shard.Entry
-	83,  // 120: homeport.shard.Item.origin:type_name -> homeport.v1.Region
-	91,  // 121: homeport.shard.Item.state:type_name -> homeport.v1.StrandedState
-	53,  // 122: homeport.shard.Item.beneath:type_name -> homeport.shard.Beneath
-	87,  // 123: homeport.shard.Item.known:type_name -> homeport.ownership.ShardState
-	48,  // 124: homeport.shard.Item.keys:type_name -> homeport.shard.KeyList
-	83,  // 125: homeport.shard.Item.first_home:type_name -> homeport.v1.Region
-	55,  // 126: homeport.shard.Item.diverged:type_name -> homeport.shard.Diverged
-	91,  // 127: homeport.shard.ItemOutline.state:type_name -> homeport.v1.StrandedState
-	58,  // 128: homeport.shard.Watch.periods:type_name -> homeport.shard.WatchPeriod
-	59,  // 129: homeport.shard.Watch.forks:type_name -> homeport.shard.Fork
-	64,  // 130: homeport.shard.Fork.parted_at:type_name -> homeport.shard.LogEnds
-	87,  // 131: homeport.shard.State.shard_state:type_name -> homeport.ownership.ShardState
-	70,  // 132: homeport.shard.State.takeovers:type_name -> homeport.shard.TakeoverRecord
-	71,  // 133: homeport.shard.State.orders:type_name -> homeport.shard.OrderRecord
-	71,  // 134: homeport.shard.State.peer_orders:type_name -> homeport.shard.OrderRecord
-	73,  // 135: homeport.shard.State.losses:type_name -> homeport.shard.LossRecord
-	72,  // 136: homeport.shard.State.milestones:type_name -> homeport.shard.Milestone
-	69,  // 137: homeport.shard.State.held_generations:type_name -> homeport.shard.HeldGenerations
-	68,  // 138: homeport.shard.State.generation_ends:type_name -> homeport.shard.GenerationEnd
-	64,  // 139: homeport.shard.State.keys_due:type_name -> homeport.shard.LogEnds
-	64,  // 140: homeport.shard.State.keys_expiring:type_name -> homeport.shard.LogEnds
-	64,  // 141: homeport.shard.State.keys_expired:type_name -> homeport.shard.LogEnds
-	65,  // 142: homeport.shard.State.outbox_keys:type_name -> homeport.shard.KeyAges
-	65,  // 143: homeport.shard.State.inbox_keys:type_name -> homeport.shard.KeyAges
-	64,  // 144: homeport.shard.State.keys_unguarded:type_name -> homeport.shard.LogEnds
-	66,  // 145: homeport.shard.State.key_doubts:type_name -> homeport.shard.KeyDoubts
-	36,  // 146: homeport.shard.State.purges:type_name -> homeport.shard.Purge
-	38,  // 147: homeport.shard.State.log_purges:type_name -> homeport.shard.LogPurge
-	38,  // 148: homeport.shard.State.logs_purged:type_name -> homeport.shard.LogPurge
-	90,  // 149: homeport.shard.State.loss:type_name -> homeport.v1.LossWindow
-	14,  // 150: homeport.shard.State.backlog:type_name -> homeport.shard.Backlog
-	63,  // 151: homeport.shard.State.replay:type_name -> homeport.shard.Replay
-	25,  // 152: homeport.shard.State.lost_entries:type_name -> homeport.shard.LostEntries
-	62,  // 153: homeport.shard.State.leftovers:type_name -> homeport.shard.Leftover
-	64,  // 154: homeport.shard.Leftover.dropped:type_name -> homeport.shard.LogEnds
-	67,  // 155: homeport.shard.KeyAges.brackets:type_name -> homeport.shard.KeyBracket
-	64,  // 156: homeport.shard.KeyDoubts.through:type_name -> homeport.shard.LogEnds
-	64,  // 157: homeport.shard.GenerationEnd.logs:type_name -> homeport.shard.LogEnds
-	90,  // 158: homeport.shard.TakeoverRecord.loss:type_name -> homeport.v1.LossWindow
-	77,  // 159: homeport.shard.TakeoverRecord.claim_rule:type_name -> homeport.shard.ClaimRule
-	92,  // 160: homeport.shard.LossRecord.loss:type_name -> homeport.v1.Loss
-	73,  // 161: homeport.shard.Losses.records:type_name -> homeport.shard.LossRecord
-	162, // [162:162] is the sub-list for method output_type
-	162, // [162:162] is the sub-list for method input_type
-	162, // [162:162] is the sub-list for extension type_name
-	162, // [162:162] is the sub-list for extension extendee
-	0,   // [0:162] is the sub-list for field type_name
+	79,  // 17: homeport.shard.Command.set_index:type_name -> homeport.shard.SetIndex
+	80,  // 18: homeport.shard.Command.index_step:type_name -> homeport.shard.IndexStep
+	23,  // 19: homeport.shard.Command.match_step:type_name -> homeport.shard.Step
+	23,  // 20: homeport.shard.Command.empty_step:type_name -> homeport.shard.Step
+	88,  // 21: homeport.shard.Command.condemn:type_name -> homeport.v1.DeletionStep
+	37,  // 22: homeport.shard.Command.purge_step:type_name -> homeport.shard.PurgeStep
+	26,  // 23: homeport.shard.Command.rescue:type_name -> homeport.shard.Rescue
+	23,  // 24: homeport.shard.Command.preserve_log:type_name -> homeport.shard.Step
+	25,  // 25: homeport.shard.Command.lost_entries:type_name -> homeport.shard.LostEntries
+	28,  // 26: homeport.shard.Command.restore:type_name -> homeport.shard.Restore
+	29,  // 27: homeport.shard.Command.set_aside:type_name -> homeport.shard.SetAside
+	12,  // 28: homeport.shard.Command.peer_restart:type_name -> homeport.shard.PeerRestart
+	23,  // 29: homeport.shard.Command.note_delivery:type_name -> homeport.shard.Step
+	23,  // 30: homeport.shard.Command.note_successor:type_name -> homeport.shard.Step
+	20,  // 31: homeport.shard.Command.keep_fork:type_name -> homeport.shard.KeepFork
+	23,  // 32: homeport.shard.Command.handover_step:type_name -> homeport.shard.Step
+	19,  // 33: homeport.shard.Command.extend_histories:type_name -> homeport.shard.Histories
+	76,  // 34: homeport.shard.Command.offered:type_name -> homeport.shard.TenantDictionary
+	5,   // 35: homeport.shard.Command.delivery:type_name -> homeport.shard.Delivery
+	4,   // 36: homeport.shard.Command.lost:type_name -> homeport.shard.LostRecord
+	89,  // 37: homeport.shard.Command.scope:type_name -> homeport.v1.TenantScope
+	89,  // 38: homeport.shard.Command.proposed_for:type_name -> homeport.v1.TenantScope
+	3,   // 39: homeport.shard.Command.time_passed:type_name -> homeport.shard.TimePassed
+	90,  // 40: homeport.shard.Create.home:type_name -> homeport.v1.Region
+	91,  // 41: homeport.shard.SetQuota.request:type_name -> homeport.v1.SetQuotaRequest
+	90,  // 42: homeport.shard.Move.to:type_name -> homeport.v1.Region
+	92,  // 43: homeport.shard.Resolve.request:type_name -> homeport.v1.ResolveRequest
+	93,  // 44: homeport.shard.ReplayClean.step:type_name -> homeport.v1.ReplayStep
+	90,  // 45: homeport.shard.Batch.origin:type_name -> homeport.v1.Region
+	14,  // 46: homeport.shard.Tick.backlog:type_name -> homeport.shard.Backlog
+	15,  // 47: homeport.shard.Backlog.parts:type_name -> homeport.shard.BacklogPart
+	94,  // 48: homeport.shard.Reconcile.peer_shard:type_name -> homeport.ownership.ShardState
+	17,  // 49: homeport.shard.Reconcile.peer_standing:type_name -> homeport.shard.PeerStanding
+	18,  // 50: homeport.shard.Reconcile.word:type_name -> homeport.shard.Word
+	95,  // 51: homeport.shard.Histories.tenants:type_name -> homeport.v1.Tenant
+	86,  // 52: homeport.shard.Histories.quota_notes:type_name -> homeport.shard.Histories.QuotaNote
+	18,  // 53: homeport.shard.KeepFork.word:type_name -> homeport.shard.Word
+	18,  // 54: homeport.shard.Vouch.word:type_name -> homeport.shard.Word
+	18,  // 55: homeport.shard.Takeover.word:type_name -> homeport.shard.Word
+	32,  // 56: homeport.shard.Salvage.entries:type_name -> homeport.shard.Entry
+	90,  // 57: homeport.shard.Salvage.origin:type_name -> homeport.v1.Region
+	64,  // 58: homeport.shard.Salvage.parted_at:type_name -> homeport.shard.LogEnds
+	54,  // 59: homeport.shard.Rescue.items:type_name -> homeport.shard.Item
+	54,  // 60: homeport.shard.Rescue.decisions:type_name -> homeport.shard.Item
+	54,  // 61: homeport.shard.Rescue.deferred:type_name -> homeport.shard.Item
+	61,  // 62: homeport.shard.Seed.state:type_name -> homeport.shard.State
+	31,  // 63: homeport.shard.Seed.lost:type_name -> homeport.shard.LostValue
+	31,  // 64: homeport.shard.SetAside.items:type_name -> homeport.shard.LostValue
+	52,  // 65: homeport.shard.Lacking.decided:type_name -> homeport.shard.Resolution
+	0,   // 66: homeport.shard.Entry.kind:type_name -> homeport.shard.Kind
+	96,  // 67: homeport.shard.Entry.ops:type_name -> homeport.v1.Op
+	50,  // 68: homeport.shard.Entry.undo:type_name -> homeport.shard.Undo
+	90,  // 69: homeport.shard.Entry.first_home:type_name -> homeport.v1.Region
+	51,  // 70: homeport.shard.Entry.handovers:type_name -> homeport.shard.Handover
+	52,  // 71: homeport.shard.Entry.resolutions:type_name -> homeport.shard.Resolution
+	97,  // 72: homeport.shard.Entry.loss:type_name -> homeport.v1.LossWindow
+	39,  // 73: homeport.shard.Entry.asked:type_name -> homeport.shard.Asked
+	44,  // 74: homeport.shard.Entry.marks:type_name -> homeport.shard.MarkChange
+	41,  // 75: homeport.shard.Entry.numbers:type_name -> homeport.shard.NumbersChange
+	54,  // 76: homeport.shard.Entry.rescued:type_name -> homeport.shard.Item
+	45,  // 77: homeport.shard.Entry.piece_of:type_name -> homeport.shard.KeyedRequest
+	64,  // 78: homeport.shard.Entry.keys_through:type_name -> homeport.shard.LogEnds
+	64,  // 79: homeport.shard.Entry.keys_unguarded:type_name -> homeport.shard.LogEnds
+	34,  // 80: homeport.shard.Entry.removal:type_name -> homeport.shard.Removal
+	46,  // 81: homeport.shard.Entry.settings:type_name -> homeport.shard.Setting
+	54,  // 82: homeport.shard.Entry.decisions:type_name -> homeport.shard.Item
+	71,  // 83: homeport.shard.Entry.order:type_name -> homeport.shard.OrderRecord
+	54,  // 84: homeport.shard.Entry.deferred:type_name -> homeport.shard.Item
+	77,  // 85: homeport.shard.Entry.claim_rule:type_name -> homeport.shard.ClaimRule
+	78,  // 86: homeport.shard.Entry.claims:type_name -> homeport.shard.Claims
+	84,  // 87: homeport.shard.Entry.index_rows:type_name -> homeport.shard.IndexRows
+	83,  // 88: homeport.shard.Entry.indexing:type_name -> homeport.shard.Indexing
+	90,  // 89: homeport.shard.Identity.first_home:type_name -> homeport.v1.Region
+	33,  // 90: homeport.shard.Removal.condemned:type_name -> homeport.shard.Identity
+	35,  // 91: homeport.shard.Removal.was:type_name -> homeport.shard.Deletion
+	35,  // 92: homeport.shard.Removal.now:type_name -> homeport.shard.Deletion
+	90,  // 93: homeport.shard.Deletion.origin:type_name -> homeport.v1.Region
+	64,  // 94: homeport.shard.Deletion.through:type_name -> homeport.shard.LogEnds
+	1,   // 95: homeport.shard.Purge.stage:type_name -> homeport.shard.Purge.Stage
+	33,  // 96: homeport.shard.Purge.only:type_name -> homeport.shard.Identity
+	23,  // 97: homeport.shard.PurgeStep.step:type_name -> homeport.shard.Step
+	64,  // 98: homeport.shard.LogPurge.through:type_name -> homeport.shard.LogEnds
+	90,  // 99: homeport.shard.Numbers.last_origin:type_name -> homeport.v1.Region
+	40,  // 100: homeport.shard.NumbersChange.was:type_name -> homeport.shard.Numbers
+	40,  // 101: homeport.shard.NumbersChange.now:type_name -> homeport.shard.Numbers
+	42,  // 102: homeport.shard.NumbersChange.counts:type_name -> homeport.shard.CountChange
+	43,  // 103: homeport.shard.MarkChange.was:type_name -> homeport.shard.Mark
+	43,  // 104: homeport.shard.MarkChange.now:type_name -> homeport.shard.Mark
+	0,   // 105: homeport.shard.Setting.kind:type_name -> homeport.shard.Kind
+	47,  // 106: homeport.shard.Setting.decision:type_name -> homeport.shard.Decision
+	47,  // 107: homeport.shard.Setting.was:type_name -> homeport.shard.Decision
+	90,  // 108: homeport.shard.Decision.origin:type_name -> homeport.v1.Region
+	47,  // 109: homeport.shard.Decision.again:type_name -> homeport.shard.Decision
+	90,  // 110: homeport.shard.Decision.first_home:type_name -> homeport.v1.Region
+	90,  // 111: homeport.shard.Decision.home:type_name -> homeport.v1.Region
+	47,  // 112: homeport.shard.Decision.earlier:type_name -> homeport.shard.Decision
+	49,  // 113: homeport.shard.KeyList.stranded:type_name -> homeport.shard.FirstStranded
+	64,  // 114: homeport.shard.KeyList.through:type_name -> homeport.shard.LogEnds
+	64,  // 115: homeport.shard.KeyList.shared:type_name -> homeport.shard.LogEnds
+	90,  // 116: homeport.shard.Undo.last_origin:type_name -> homeport.v1.Region
+	90,  // 117: homeport.shard.Handover.home:type_name -> homeport.v1.Region
+	90,  // 118: homeport.shard.Handover.owner:type_name -> homeport.v1.Region
+	90,  // 119: homeport.shard.Handover.was_home:type_name -> homeport.v1.Region
+	90,  // 120: homeport.shard.Handover.was_owner:type_name -> homeport.v1.Region
+	98,  // 121: homeport.shard.Resolution.state:type_name -> homeport.v1.StrandedState
+	53,  // 122: homeport.shard.Resolution.beneath:type_name -> homeport.shard.Beneath
+	32,  // 123: homeport.shard.Item.write:type_name -> homeport.shard.Entry
+	90,  // 124: homeport.shard.Item.origin:type_name -> homeport.v1.Region
+	98,  // 125: homeport.shard.Item.state:type_name -> homeport.v1.StrandedState
+	53,  // 126: homeport.shard.Item.beneath:type_name -> homeport.shard.Beneath
+	94,  // 127: homeport.shard.Item.known:type_name -> homeport.ownership.ShardState
+	48,  // 128: homeport.shard.Item.keys:type_name -> homeport.shard.KeyList
+	90,  // 129: homeport.shard.Item.first_home:type_name -> homeport.v1.Region
+	55,  // 130: homeport.shard.Item.diverged:type_name -> homeport.shard.Diverged
+	98,  // 131: homeport.shard.ItemOutline.state:type_name -> homeport.v1.StrandedState
+	58,  // 132: homeport.shard.Watch.periods:type_name -> homeport.shard.WatchPeriod
+	59,  // 133: homeport.shard.Watch.forks:type_name -> homeport.shard.Fork
+	64,  // 134: homeport.shard.Fork.parted_at:type_name -> homeport.shard.LogEnds
+	94,  // 135: homeport.shard.State.shard_state:type_name -> homeport.ownership.ShardState
+	70,  // 136: homeport.shard.State.takeovers:type_name -> homeport.shard.TakeoverRecord
+	71,  // 137: homeport.shard.State.orders:type_name -> homeport.shard.OrderRecord
+	71,  // 138: homeport.shard.State.peer_orders:type_name -> homeport.shard.OrderRecord
+	73,  // 139: homeport.shard.State.losses:type_name -> homeport.shard.LossRecord
+	72,  // 140: homeport.shard.State.milestones:type_name -> homeport.shard.Milestone
+	69,  // 141: homeport.shard.State.held_generations:type_name -> homeport.shard.HeldGenerations
+	68,  // 142: homeport.shard.State.generation_ends:type_name -> homeport.shard.GenerationEnd
+	64,  // 143: homeport.shard.State.keys_due:type_name -> homeport.shard.LogEnds
+	64,  // 144: homeport.shard.State.keys_expiring:type_name -> homeport.shard.LogEnds
+	64,  // 145: homeport.shard.State.keys_expired:type_name -> homeport.shard.LogEnds
+	65,  // 146: homeport.shard.State.outbox_keys:type_name -> homeport.shard.KeyAges
+	65,  // 147: homeport.shard.State.inbox_keys:type_name -> homeport.shard.KeyAges
+	64,  // 148: homeport.shard.State.keys_unguarded:type_name -> homeport.shard.LogEnds
+	66,  // 149: homeport.shard.State.key_doubts:type_name -> homeport.shard.KeyDoubts
+	36,  // 150: homeport.shard.State.purges:type_name -> homeport.shard.Purge
+	38,  // 151: homeport.shard.State.log_purges:type_name -> homeport.shard.LogPurge
+	38,  // 152: homeport.shard.State.logs_purged:type_name -> homeport.shard.LogPurge
+	97,  // 153: homeport.shard.State.loss:type_name -> homeport.v1.LossWindow
+	14,  // 154: homeport.shard.State.backlog:type_name -> homeport.shard.Backlog
+	63,  // 155: homeport.shard.State.replay:type_name -> homeport.shard.Replay
+	25,  // 156: homeport.shard.State.lost_entries:type_name -> homeport.shard.LostEntries
+	62,  // 157: homeport.shard.State.leftovers:type_name -> homeport.shard.Leftover
+	64,  // 158: homeport.shard.Leftover.dropped:type_name -> homeport.shard.LogEnds
+	67,  // 159: homeport.shard.KeyAges.brackets:type_name -> homeport.shard.KeyBracket
+	64,  // 160: homeport.shard.KeyDoubts.through:type_name -> homeport.shard.LogEnds
+	64,  // 161: homeport.shard.GenerationEnd.logs:type_name -> homeport.shard.LogEnds
+	97,  // 162: homeport.shard.TakeoverRecord.loss:type_name -> homeport.v1.LossWindow
+	77,  // 163: homeport.shard.TakeoverRecord.claim_rule:type_name -> homeport.shard.ClaimRule
+	99,  // 164: homeport.shard.LossRecord.loss:type_name -> homeport.v1.Loss
+	73,  // 165: homeport.shard.Losses.records:type_name -> homeport.shard.LossRecord
+	100, // 166: homeport.shard.SetIndex.definition:type_name -> homeport.v1.IndexDefinition
+	80,  // 167: homeport.shard.SetIndex.step:type_name -> homeport.shard.IndexStep
+	82,  // 168: homeport.shard.Indexes.all:type_name -> homeport.shard.Index
+	100, // 169: homeport.shard.Index.definition:type_name -> homeport.v1.IndexDefinition
+	82,  // 170: homeport.shard.Indexing.was:type_name -> homeport.shard.Index
+	82,  // 171: homeport.shard.Indexing.now:type_name -> homeport.shard.Index
+	85,  // 172: homeport.shard.IndexRows.removed:type_name -> homeport.shard.IndexRow
+	85,  // 173: homeport.shard.IndexRows.added:type_name -> homeport.shard.IndexRow
+	174, // [174:174] is the sub-list for method output_type
+	174, // [174:174] is the sub-list for method input_type
+	174, // [174:174] is the sub-list for extension type_name
+	174, // [174:174] is the sub-list for extension extendee
+	0,   // [0:174] is the sub-list for field type_name
 }
 
 func init() { file_internal_core_shard_shardpb_shard_proto_init() }
@@ -9347,6 +9907,8 @@ func file_internal_core_shard_shardpb_shard_proto_init() {
 		(*Command_EpochBumps)(nil),
 		(*Command_ForgottenTerm)(nil),
 		(*Command_SetQuota)(nil),
+		(*Command_SetIndex)(nil),
+		(*Command_IndexStep)(nil),
 		(*Command_MatchStep)(nil),
 		(*Command_EmptyStep)(nil),
 		(*Command_Condemn)(nil),
@@ -9376,13 +9938,14 @@ func file_internal_core_shard_shardpb_shard_proto_init() {
 	file_internal_core_shard_shardpb_shard_proto_msgTypes[68].OneofWrappers = []any{}
 	file_internal_core_shard_shardpb_shard_proto_msgTypes[69].OneofWrappers = []any{}
 	file_internal_core_shard_shardpb_shard_proto_msgTypes[76].OneofWrappers = []any{}
+	file_internal_core_shard_shardpb_shard_proto_msgTypes[80].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_core_shard_shardpb_shard_proto_rawDesc), len(file_internal_core_shard_shardpb_shard_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   78,
+			NumMessages:   85,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

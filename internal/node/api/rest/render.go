@@ -24,7 +24,9 @@ var (
 		"Operation.creation", "Tenant.first_epoch", "Credential.tenant_first_epoch", "Operation.first_epoch",
 		"StatusResponse.boot_ids", "Change.tenants", "ChangesResponse.unix_ms")
 	// omittedIfEmpty are fields that only some answers have.
-	omittedIfEmpty = set("Done.provisional", "Tenant.history", "CommitResponse.etag", "Credential.tenant", "DigestResponse.by_tenant",
+	omittedIfEmpty = set("Done.provisional", "Tenant.history",
+		"Tenant.indexes", "Tenant.index_bytes", "Index.detail", "Index.keys",
+		"CommitResponse.etag", "Credential.tenant", "DigestResponse.by_tenant",
 		"StatusResponse.shards", "StrandedWrite.resolved_by", "StrandedWrite.resolved_unix_ms", "StrandedWrite.before_unknown",
 		"StrandedWrite.force_refusal",
 		"StrandedWrite.conflict_key", "StrandedWrite.home", "StrandedWrite.before_omitted", "StrandedWrite.current_omitted",

@@ -38,7 +38,7 @@ type Node interface {
 type server struct{ node Node }
 
 func allRoutes() []*route {
-	return slices.Concat(dataRoutes(), logRoutes(), ownershipRoutes(), reconcilingRoutes(), adminRoutes())
+	return slices.Concat(dataRoutes(), indexRoutes(), logRoutes(), ownershipRoutes(), reconcilingRoutes(), adminRoutes())
 }
 
 // Handler serves every path of a node. It passes /metrics and the console's files to those handlers.

@@ -108,14 +108,15 @@ func dataRoutes() []*route {
 }
 
 type tenantToCreate struct {
-	Home string `json:"home" enum:"east,west"`
+	Home    string       `json:"home" enum:"east,west"`
+	Indexes namedIndexes `json:"indexes,omitempty"`
 }
 
 func createTenant(in *input) *pb.Request {
 	var body tenantToCreate
 	in.decode(smallBody, &body)
 	return &pb.Request{Body: &pb.Request_CreateTenant{CreateTenant: &pb.CreateTenantRequest{
-		Tenant: in.text(tenantParameter), Home: in.region("home", body.Home),
+		Tenant: in.text(tenantParameter), Home: in.region("home", body.Home), Indexes: body.Indexes,
 		IdempotencyKey: pb.NilIfEmpty(in.text(creationKeyParameter))}}}
 }
 

@@ -8,7 +8,11 @@ import (
 )
 
 func validList(r *pb.ListRequest) *pb.Error {
+	if r.Index != nil {
+		return validIndexList(r)
+	}
 	return cmp.Or(
+		That(r.Eq == nil, "eq is only for a list of an index"),
 		validName("tenant", r.Tenant),
 		validStartOfKey("a prefix", r.Prefix),
 		validStartOfKey("start", r.GetStart()),

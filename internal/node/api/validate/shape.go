@@ -18,13 +18,15 @@ type listBound struct {
 
 // listBounds has every repeated field that a request can hold. The program does not start if one is missing.
 var listBounds = map[protoreflect.FullName]*listBound{
-	"homeport.v1.CommitRequest.ops":      {limits.CommitOps, TooManyOps},
-	"homeport.v1.CommitRequest.resolves": {limits.CommitResolves, TooManyResolves},
-	"homeport.v1.GetManyRequest.keys":    {limits.PageItems, TooManyKeys},
-	"homeport.v1.MoveRequest.tenants":    {limits.MoveTenants, TooManyTenants},
-	"homeport.v1.ClearLossesRequest.ids": {limits.PageItems, TooManyLosses},
-	"homeport.v1.VouchRequest.histories": {mostHistories, tooManyHistories},
-	"homeport.v1.FeedPlace.skipped":      {0, onlyForNodes},
+	"homeport.v1.CommitRequest.ops":           {limits.CommitOps, TooManyOps},
+	"homeport.v1.CommitRequest.resolves":      {limits.CommitResolves, TooManyResolves},
+	"homeport.v1.GetManyRequest.keys":         {limits.PageItems, TooManyKeys},
+	"homeport.v1.IndexDefinition.fields":      {limits.IndexFields, TooManyFields},
+	"homeport.v1.CreateTenantRequest.indexes": {limits.Indexes, TooManyIndexes},
+	"homeport.v1.MoveRequest.tenants":         {limits.MoveTenants, TooManyTenants},
+	"homeport.v1.ClearLossesRequest.ids":      {limits.PageItems, TooManyLosses},
+	"homeport.v1.VouchRequest.histories":      {mostHistories, tooManyHistories},
+	"homeport.v1.FeedPlace.skipped":           {0, onlyForNodes},
 }
 
 var (

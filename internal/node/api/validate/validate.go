@@ -42,7 +42,12 @@ func Request(request *pb.Request) *pb.Error {
 	case *pb.Request_CreateTenant:
 		return cmp.Or(validName("tenant", body.CreateTenant.Tenant), Region("home", body.CreateTenant.Home),
 			validText("the idempotency key", body.CreateTenant.GetIdempotencyKey(), limits.IdempotencyKeyBytes),
-			validAfterEpoch(body.CreateTenant))
+			validAfterEpoch(body.CreateTenant), validIndexes(body.CreateTenant.Indexes))
+	case *pb.Request_PutIndex:
+		r := body.PutIndex
+		return cmp.Or(validName("tenant", r.GetTenant()), validIndex(r.GetName(), r.GetDefinition()))
+	case *pb.Request_DeleteIndex:
+		return cmp.Or(validName("tenant", body.DeleteIndex.GetTenant()), IndexName(body.DeleteIndex.GetName()))
 	case *pb.Request_GetTenant:
 		r := body.GetTenant
 		return cmp.Or(validName("tenant", r.Tenant), validWait(r.GetAfter(), &r.WaitMs),

@@ -1,0 +1,243 @@
+package apply
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"strings"
+
+	"tidewell.dev/homeport/internal/core/shard/keyspace"
+	"tidewell.dev/homeport/internal/core/shard/schema"
+	"tidewell.dev/homeport/internal/core/shard/shardpb"
+	"tidewell.dev/homeport/internal/index"
+	"tidewell.dev/homeport/internal/limits"
+	"tidewell.dev/homeport/internal/release"
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
+
+// The life of an index. Each arrow is one or more entries of its owner's log, and each entry can be retracted.
+//
+//	defined -> building -> ready -> dropped -> its rows cleared -> gone
+//	                    -> failed -> its rows cleared -> dropped -> gone
+//
+// A dropped index loses its name at once, so that the name can be used again. Its rows go in steps as they came, since a
+// deletion of their whole range could not be retracted.
+//
+// The table UnfinishedIndexes lists the tenants that have steps to take. Whichever region owns one takes them, so the
+// work goes on after a move or a takeover.
+
+const (
+	// IndexStepBytes bounds the documents that one step reads, and about the rows that it changes.
+	IndexStepBytes = 256 << 10
+	// mostFailedKeys bounds those that a failed index names.
+	mostFailedKeys = 20
+	// mostTenantsPassed bounds the other region's tenants that one step looks at.
+	mostTenantsPassed = 256
+)
+
+// indexWriter defines, builds and drops indexes.
+type indexWriter struct{ outbox *outboxWriter }
+
+// set defines an index, or drops it. A repeat changes nothing. It takes the first step too, so a small tenant's index is
+// ready at once.
+func (w *indexWriter) set(c *Change, r *shardpb.SetIndex) Result {
+	switch t := c.current(r.Tenant); {
+	case Unwritable(c.ShardState) != nil:
+		return Refused(Unwritable(c.ShardState))
+	case !c.Allows(release.Rolling):
+		return Refused(pb.Errorf(pb.Code_CODE_UNAVAILABLE, "the tenant's shard has yet to hear that the upgrade is finished; try again"))
+	case !t.Deleted && c.authority(r.Tenant).Owner != c.Here:
+		return Result{Elsewhere: true}
+	case !t.Live():
+		return Refused(NoSuchTenant(r.Tenant))
+	}
+	was := keyspace.IndexNamed(c.IndexesOf(r.Tenant), r.Name)
+	switch {
+	case r.Definition == nil && was != nil:
+		dropped := &shardpb.Index{Id: was.Id, Clearing: true}
+		w.append(c, r.Tenant, &shardpb.Indexing{Was: was, Now: dropped, Defines: true}, nil)
+		w.advance(c, r.Tenant, dropped, r.Step)
+	case r.Definition != nil && was == nil:
+		if refusal := w.define(c, r); refusal != nil {
+			return Refused(refusal)
+		}
+	case r.Definition != nil && !index.Same(r.Definition, was.Definition):
+		return Refused(pb.Errorf(pb.Code_CODE_CONFLICT, "the tenant has another index named %q; delete that first, or choose another name", r.Name))
+	}
+	// If it is a repeat, the first may still be on its way.
+	answer := Result{Response: pb.DoneResponse(), Offset: c.ShardState.Outbox.End}
+	if now := keyspace.IndexNamed(c.IndexesOf(r.Tenant), r.Name); now != nil {
+		put := &pb.PutIndexResponse{Index: keyspace.DescribeIndex(now), Created: was == nil}
+		answer.Response = &pb.Response{Body: &pb.Response_PutIndex{PutIndex: put}}
+	}
+	return answer
+}
+
+func (w *indexWriter) define(c *Change, r *shardpb.SetIndex) *pb.Error {
+	all := c.IndexesOf(r.Tenant)
+	x := &shardpb.Index{Id: 1, Name: r.Name, Definition: r.Definition, BuildFrom: &r.Definition.Prefix}
+	named := 0
+	for _, other := range all {
+		if other.Id == x.Id {
+			x.Id++
+		}
+		if other.Name != "" {
+			named++
+		}
+	}
+	switch {
+	case named >= limits.Indexes:
+		return pb.Errorf(pb.Code_CODE_CONFLICT, "a tenant may have %d indexes; delete one first", limits.Indexes)
+	case len(all) >= 2*limits.Indexes:
+		return pb.Errorf(pb.Code_CODE_OVERLOADED, "the rows of the tenant's deleted indexes are still being removed; try again shortly")
+	}
+	w.append(c, r.Tenant, &shardpb.Indexing{Now: x, Defines: true}, nil)
+	w.advance(c, r.Tenant, x, r.Step)
+	return nil
+}
+
+func (w *indexWriter) append(c *Change, tenant string, change *shardpb.Indexing, rows *shardpb.IndexRows) {
+	w.outbox.append(c, &shardpb.Entry{
+		Kind: shardpb.Kind_KIND_INDEX, Tenant: tenant, Epoch: c.current(tenant).Epoch, Indexing: change, IndexRows: rows,
+	})
+}
+
+func isUnfinished(x *shardpb.Index) bool { return x.BuildFrom != nil || x.Clearing }
+
+// resumeIndexing has the leader look for steps to take, from a tenant on.
+func (c *Change) resumeIndexing(tenant string) {
+	if from := c.State.IndexFrom; from == nil || tenant < *from {
+		c.State.IndexFrom, c.Restated = new(strings.Clone(tenant)), true
+	}
+}
+
+// inheritIndexing follows each change of a tenant's owner, and each retraction of one.
+func (c *Change) inheritIndexing(tenant string, t *keyspace.Row) {
+	if t.Indexes > 0 && t.Owner == c.Here {
+		c.resumeIndexing(tenant)
+	}
+}
+
+// step takes one for the first tenant that this region owns, and that has any to take.
+func (w *indexWriter) step(c *Change, step *shardpb.IndexStep) {
+	if c.State.IndexFrom == nil || !c.ShardState.Writable() || HandoversPending(c.State) {
+		return
+	}
+	for range mostTenantsPassed {
+		tenant, found := c.firstUnfinished(*c.State.IndexFrom)
+		t := c.current(tenant)
+		switch {
+		case !found:
+			c.State.IndexFrom, c.Restated = nil, true
+			return
+		case t.Live() && t.Owner == c.Here:
+			all := c.IndexesOf(tenant)
+			if i := slices.IndexFunc(all, isUnfinished); i >= 0 {
+				w.advance(c, tenant, all[i], step)
+				return
+			}
+		}
+		c.State.IndexFrom, c.Restated = new(tenant+"\x00"), true
+	}
+}
+
+func (c *Change) firstUnfinished(from string) (tenant string, found bool) {
+	_, end := c.Table(schema.UnfinishedIndexes)
+	c.Scan(c.Named(schema.UnfinishedIndexes, from), end, func(key, _ []byte) bool {
+		tenant, found = string(c.Rest(key)), true
+		return false
+	})
+	return tenant, found
+}
+
+// advance takes one step of an unfinished index.
+func (w *indexWriter) advance(c *Change, tenant string, was *shardpb.Index, step *shardpb.IndexStep) {
+	now, rows := was.CloneVT(), &shardpb.IndexRows{}
+	if was.Clearing {
+		rows.Removed, now.Clearing = c.firstRows(tenant, was, int(step.Records))
+	} else if failure, keys := c.build(tenant, now, step, rows); failure != "" {
+		now.Failure, now.FailedKeys = failure, keys[:min(len(keys), mostFailedKeys)]
+		now.BuildFrom, now.Clearing, rows = nil, true, nil
+	}
+	if now.Name == "" && !now.Clearing {
+		now = nil
+	}
+	w.append(c, tenant, &shardpb.Indexing{Was: was, Now: now}, rows)
+}
+
+func (c *Change) firstRows(tenant string, x *shardpb.Index, most int) (rows []*shardpb.IndexRow, more bool) {
+	room := Page{Items: most, Bytes: IndexStepBytes}
+	start, end := c.RowsOfIndex(tenant, x)
+	c.Scan(start, end, func(key, value []byte) bool {
+		more = !room.Take(len(key) + len(value))
+		if !more {
+			rows = append(rows, &shardpb.IndexRow{Key: bytes.Clone(key[len(start)-1:]), Value: bytes.Clone(value)})
+		}
+		return !more
+	})
+	return rows, more
+}
+
+// build adds the rows of the next records, and moves BuildFrom past them. Or it says why the index cannot be built, and
+// which records are to blame.
+func (c *Change) build(tenant string, x *shardpb.Index, step *shardpb.IndexStep, rows *shardpb.IndexRows) (failure string, keys []string) {
+	const unreadable = "a record is lost to damage; put or delete it, and then delete the index and define it again"
+	set := c.indexSetOf([]*shardpb.Index{x})
+	records, lost := c.nextToIndex(tenant, x, step)
+	for _, r := range records {
+		var picked [][]byte
+		if !keyspace.IsStandIn(r.stored) {
+			picked = c.pick(set, tenant, keyspace.ParseRecord(r.stored).Compressed, nil)
+		}
+		if picked == nil {
+			return unreadable, []string{r.key}
+		}
+		row, err := set.all[0].rowOf(r.key, picked)
+		if err != nil {
+			return fmt.Sprintf("a record cannot enter the index: %v", err), []string{r.key}
+		}
+		if row != nil {
+			rows.Added = append(rows.Added, row)
+		}
+	}
+	for _, clash := range c.clashesIn(tenant, rows) {
+		keys = append(keys, clash.other, clash.record)
+	}
+	switch {
+	case keys != nil:
+		slices.Sort(keys)
+		return "some records have the same values; change them, and then delete the index and define it again", slices.Compact(keys)
+	case lost != "":
+		return unreadable, []string{lost}
+	case !c.current(tenant).HasRoomFor(growthOfIndexes(rows), c.DefaultMaxBytes):
+		return "its rows would take the tenant past its quota", nil
+	}
+	return "", nil
+}
+
+type storedRecord struct {
+	key    string
+	stored []byte
+}
+
+// nextToIndex returns the records of one step, and moves BuildFrom past them. No replica could read a record that is lost,
+// so the leader names those, and the step ends before the first. It then returns that one's key too.
+func (c *Change) nextToIndex(tenant string, x *shardpb.Index, step *shardpb.IndexStep) (records []storedRecord, lost string) {
+	from, end := *x.BuildFrom, x.Definition.Prefix+"\xff"
+	for _, name := range step.LostRecords {
+		if key, isOwn := strings.CutPrefix(name, tenant+"\x00"); isOwn && from <= key && key < end {
+			lost, end = key, key
+		}
+	}
+	x.BuildFrom = nil
+	room, skip := Page{Items: int(step.Records), Bytes: IndexStepBytes}, len(c.Record(tenant, ""))
+	c.Scan(c.Record(tenant, from), c.Record(tenant, end), func(key, stored []byte) bool {
+		if !room.Take(len(key) + c.CountRecord(stored)) {
+			x.BuildFrom, lost = new(string(key[skip:])), ""
+			return false
+		}
+		records = append(records, storedRecord{string(key[skip:]), bytes.Clone(stored)})
+		return true
+	})
+	return records, lost
+}

@@ -1,0 +1,91 @@
+package apply
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"tidewell.dev/homeport/internal/codec"
+	"tidewell.dev/homeport/internal/core/shard/ownership"
+	"tidewell.dev/homeport/internal/core/shard/salvage"
+	"tidewell.dev/homeport/internal/core/shard/schema"
+	"tidewell.dev/homeport/internal/core/shard/shardpb"
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
+
+// indexKind defines or drops an index, or takes a step of building or clearing it (indexes_steps.go). It takes no place in
+// its tenant's order. A stranded one leaves nothing behind: a definition is acknowledged only once it is safe, and the
+// survivor takes the steps again.
+type indexKind struct{}
+
+func (indexKind) check(e *shardpb.Entry) error {
+	if e.Indexing.GetWas() == nil && e.Indexing.GetNow() == nil {
+		return errors.New("it names no index")
+	}
+	return nil
+}
+
+func (indexKind) misfit(c *Change, origin pb.Region, e *shardpb.Entry) error {
+	all, was := c.IndexesOf(e.Tenant), e.Indexing.Was
+	var here *shardpb.Index
+	if i, found := placeOfIndex(all, cmp.Or(was, e.Indexing.Now)); found {
+		here = all[i]
+	}
+	if t := c.current(e.Tenant); t.Owner != origin || t.Epoch != e.Epoch || !proto.Equal(here, was) {
+		return fmt.Errorf("it changes index {%v} of tenant %q at epoch %d, but here that is {%v}, and %s owns the tenant at epoch %d",
+			was, e.Tenant, e.Epoch, here, t.Owner.Name(), t.Epoch)
+	}
+	return nil
+}
+
+func (indexKind) enact(c *Change, _ *ledgerWriter, _ pb.Region, _ uint64, e *shardpb.Entry) {
+	c.replaceIndex(e.Tenant, e.Indexing.Was, e.Indexing.Now)
+	c.moveRows(e.Tenant, e.IndexRows.GetRemoved(), e.IndexRows.GetAdded())
+}
+
+func (indexKind) retract(c *Change, _ *ledgerWriter, e *shardpb.Entry) {
+	c.moveRows(e.Tenant, e.IndexRows.GetAdded(), e.IndexRows.GetRemoved())
+	c.replaceIndex(e.Tenant, e.Indexing.Now, e.Indexing.Was)
+}
+
+// replaceIndex takes two states of one index. Either may be nil.
+func (c *Change) replaceIndex(tenant string, was, now *shardpb.Index) {
+	all := c.IndexesOf(tenant)
+	i, found := placeOfIndex(all, cmp.Or(was, now))
+	if found {
+		all = slices.Delete(all, i, i+1)
+	}
+	if now != nil {
+		all = slices.Insert(all, i, now)
+	}
+	t := c.Edit(tenant)
+	t.Indexes = uint8(len(all))
+	if len(all) > 0 {
+		c.Set(c.Named(schema.Indexes, tenant), codec.Encode(&shardpb.Indexes{All: all}))
+	} else {
+		c.delete(c.Named(schema.Indexes, tenant))
+	}
+	if !slices.ContainsFunc(all, isUnfinished) {
+		c.delete(c.Named(schema.UnfinishedIndexes, tenant))
+		return
+	}
+	c.Set(c.Named(schema.UnfinishedIndexes, tenant), nil)
+	if t.Owner == c.Here {
+		c.resumeIndexing(tenant)
+	}
+}
+
+func placeOfIndex(all []*shardpb.Index, x *shardpb.Index) (i int, found bool) {
+	return slices.BinarySearchFunc(all, x, func(a, b *shardpb.Index) int { return cmp.Compare(a.Id, b.Id) })
+}
+
+func (indexKind) strand(*Change, *ledgerWriter, *ownership.Stranding, pb.Region, *shardpb.Entry) {}
+func (indexKind) answer(*Change, *ledgerWriter, *filing, *shardpb.Entry)                         {}
+func (indexKind) answerStranded(*Change, *ledgerWriter, *filing, ownership.Position, *shardpb.Entry) {
+}
+func (indexKind) recover(*salvage.Audit, ownership.Position, *shardpb.Entry, bool) {}
+func (indexKind) item() itemKind                                                   { return nil }
+func (indexKind) setting() settingKind                                             { return nil }
