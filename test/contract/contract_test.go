@@ -41,6 +41,7 @@ func testContract(t *testing.T, options local.Options) {
 	run("orders", testOrders)
 	run("keys", testKeys)
 	run("snapshots", testSnapshots)
+	run("indexes", testIndexes)
 	run("numbers", testNumbers)
 	run("bad-edits", testBadEdits)
 	run("moves", testMoves)

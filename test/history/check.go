@@ -5,10 +5,15 @@ import (
 	"maps"
 	"slices"
 	"time"
+
+	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
 // checker holds what is known of the whole cluster. A tenant holds the rest.
 type checker struct {
+	// definitions are those of the indexes, by name, once one is needed.
+	definitions map[string]*pb.IndexDefinition
+
 	*Report
 	calls   []*Call  // by start
 	faults  []*Fault // by start

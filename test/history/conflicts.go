@@ -176,8 +176,12 @@ func (t *tenant) isReplayOf(w, of *write) bool {
 	return t.mayBeReplayOf(w, of) && w.intent != nil && w.intent == of.intent && !slices.ContainsFunc(w.intent.attempts, unaccounted)
 }
 
-// hidesWrites reports whether an open item says that none of its records has been written since.
+// hidesWrites reports whether an open item says that none of its records has been written since. One that a unique index
+// refuses for now says nothing of that: it is judged again once the earlier items are made.
 func hidesWrites(item *pb.StrandedWrite) bool {
+	if item.Conflict != 0 && heldByUniqueIndex(item) {
+		return false
+	}
 	return item.Conflict == 0 || item.Conflict == pb.StrandedConflict_STRANDED_CONFLICT_EARLIER && item.ConflictKey != ""
 }
 
@@ -230,7 +234,8 @@ func (t *tenant) checkConflict(w *write) {
 		same := of.item.Conflict == says && of.item.ConflictKey == w.item.ConflictKey
 		inherited = inherited || (same || hidden) && t.mayConflict(of, says, w.item.ConflictKey)
 	}
-	if !inherited && !t.mayConflict(w, says, w.item.ConflictKey) {
+	awaitsSeat := says == pb.StrandedConflict_STRANDED_CONFLICT_EARLIER && heldByUniqueIndex(w.item) && t.followsOpenItem(w)
+	if !inherited && !awaitsSeat && !t.mayConflict(w, says, w.item.ConflictKey) {
 		t.violate(ruleConflict, "an item has a conflict that nothing accounts for", w.item)
 	}
 }

@@ -61,6 +61,9 @@ func (r *reader) firstDifference(call *Call, l *line) (key string, differs bool)
 	if call.Request.GetGetMany() != nil {
 		return firstDifferenceOfMany(call, l)
 	}
+	if call.Request.GetList().Index != nil {
+		return r.firstDifferenceOfIndex(call, l)
+	}
 	request, page := call.Request.GetList(), call.Response.GetList()
 	precedes := func(a, b string) bool { return a != b && (a < b) != request.Reverse }
 	listed := map[string]bool{}

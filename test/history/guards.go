@@ -205,7 +205,7 @@ func (k stockKeeper) checkForecast(w *write, o outlook, surelyWritten bool) {
 		if strings.Contains(w.item.ForceRefusal, "number") && len(k.creations) == 0 && !k.disksLostSince(0) {
 			k.violate(ruleNumbers, "an item cannot be replayed for its number, which nothing else can have", w.item)
 		}
-		if key != "" && (o.inTurn == pass || o.first && o.now == pass) {
+		if key != "" && !k.inUniqueIndex(key) && (o.inTurn == pass || o.first && o.now == pass) {
 			k.violate(ruleConflict, "an item says that a guard on "+key+" fails, and none does in its turn", w.item)
 		}
 	case says == pb.StrandedConflict_STRANDED_CONFLICT_TENANT, k.partlyKnown() && says != 0:

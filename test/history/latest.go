@@ -2,6 +2,7 @@ package history
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 
 	pb "tidewell.dev/homeport/proto/homeportv1"
@@ -49,12 +50,12 @@ func (r *reader) checkSnapshot(call *Call) {
 	page := call.Response.GetList()
 	if call.continuesSnapshot() {
 		r.SnapshotPages++
-		before := r.pageBefore[call.Request.GetList().Cursor]
+		before := r.pageBefore[pageName(call.Request.GetList(), call.Request.GetList().Cursor)]
 		if was := before.Response.GetList(); was.Seq != page.Seq || was.Token != page.Token {
 			r.violate(ruleSnapshot, "two pages of a snapshot are as of different writes", before, call)
 		}
 	}
-	r.pageBefore[page.Next] = call
+	r.pageBefore[pageName(call.Request.GetList(), page.Next)] = call
 }
 
 // listedEarlier reports whether a key was for the pages before a page of a list.
@@ -62,11 +63,16 @@ func (r *reader) listedEarlier(call *Call, key string, precedes func(a, b string
 	request, items := call.Request.GetList(), call.Response.GetList().Items
 	var earlier []*pb.Record
 	if call.continuesSnapshot() {
-		earlier = r.pageBefore[request.Cursor].Response.GetList().Items
+		earlier = r.pageBefore[pageName(request, request.Cursor)].Response.GetList().Items
 	}
 	if len(earlier) > 0 {
 		return !precedes(earlier[len(earlier)-1].Key, key)
 	}
 	// Cursors are opaque, so any other page answers only from its own first item on.
 	return request.Cursor != "" && (len(items) == 0 || precedes(key, items[0].Key))
+}
+
+// pageName tells apart the pages that different lists reach by the same cursor.
+func pageName(list *pb.ListRequest, cursor string) string {
+	return fmt.Sprintln(cursor, list.Reverse, list.GetEq(), "from", list.GetStart(), "to", list.GetEnd())
 }

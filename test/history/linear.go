@@ -57,7 +57,7 @@ func (t *tenant) refusalSteps() []step {
 	var steps []step
 	for _, call := range t.calls {
 		commit := call.Request.GetCommit()
-		if commit == nil || call.Code() != pb.Code_CODE_PRECONDITION_FAILED || len(commit.Resolves) > 0 ||
+		if commit == nil || call.Code() != pb.Code_CODE_PRECONDITION_FAILED || len(commit.Resolves) > 0 || call.breaksUnique() ||
 			t.disksLostSince(call.Start) || t.rivalMayFollow(call.Start) {
 			continue
 		}

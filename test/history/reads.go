@@ -46,8 +46,11 @@ func (t *tenant) checkReads() {
 		if call.passedOn() {
 			t.checkPassedOn(call)
 		}
-		if call.OK() || call.Code() == pb.Code_CODE_NOT_FOUND {
+		if call.OK() || call.Code() == pb.Code_CODE_NOT_FOUND && !call.lacksIndex() {
 			t.Reads++
+			if call.Request.GetList().GetIndex() != "" {
+				t.IndexPages++
+			}
 			r.checkServed(call)
 			if call.Request.Traits().Has(pb.AtOwner) {
 				r.checkLatest(call)

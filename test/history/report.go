@@ -71,6 +71,8 @@ type Report struct {
 	WorkedOut, WorkedOutAgain int
 	// These count the reads with latest, the later pages of snapshots, and the numbers that were judged.
 	LatestReads, SnapshotPages, Numbers int
+	// IndexPages counts those that were compared with a scan.
+	IndexPages int
 	// Acknowledged and Unknown count attempts at writes; Reads counts those that were served.
 	Acknowledged, Unknown, Reads int
 	// Survived, Stranded and Lost count writes by their fate. Lost are acknowledged ones only.

@@ -112,6 +112,10 @@ func (k stockKeeper) checkFailed(call *Call) {
 		k.violate(ruleWorkedOut, "a refusal does not name an operation that failed", call)
 		return
 	}
+	if call.breaksUnique() {
+		k.checkUniqueRefusal(call)
+		return
+	}
 	first := failed[0]
 	var v version
 	if first.Etag != "" {

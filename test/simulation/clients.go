@@ -18,6 +18,9 @@ const actor = "simulation"
 // orderingSeeds is added to a seed of any range, for the market's Ordering traffic.
 const orderingSeeds = 1_000_000
 
+// indexedSeeds is the same, and adds its Indexed traffic.
+const indexedSeeds = 7 * orderingSeeds
+
 // clients sends requests straight to the nodes' cores, and records each in the history.
 type clients struct {
 	accepted []acceptedOperation
@@ -40,7 +43,8 @@ func newClients(r *run, seed uint64) *clients {
 	c.market.Leavers = deletes(r.seed)
 	c.market.KeyedDeletions = repeatsDeletions(r.seed)
 	c.market.Safe = rand.New(rand.NewPCG(seed, 1520)).IntN(2) == 0
-	c.market.Ordering = r.seed/orderingSeeds%10 == 1
+	c.market.Indexed = r.seed/orderingSeeds%10 == indexedSeeds/orderingSeeds
+	c.market.Ordering = r.seed/orderingSeeds%10 == 1 || c.market.Indexed
 	c.market.Alike = r.seed%firstStockSeed >= firstAlikeSeed
 	c.market.Stock = r.seed%firstBulkSeed >= firstStockSeed
 	c.market.Bulk = r.seed%firstFeedSeed >= firstBulkSeed

@@ -199,7 +199,7 @@ func (r *run) through(ordeals ...func()) (result Result) {
 	}
 	parts := []func(){r.form}
 	for _, ordeal := range ordeals {
-		parts = append(parts, ordeal, r.recover, r.checkRepaired, r.checkPurged, r.reconcile)
+		parts = append(parts, ordeal, r.recover, r.checkRepaired, r.checkPurged, r.reconcile, r.checkIndexes)
 		parts = append(parts, r.checkReplicas, r.checkTables, r.checkCredentials, r.drainFeed, r.observe, judge)
 		parts = append(parts, r.checkOneLevel, r.forgetUpsets)
 	}

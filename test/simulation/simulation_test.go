@@ -79,15 +79,18 @@ func TestSeedsWithStock(t *testing.T) {
 	runAll(t, list)
 }
 
-func TestSeedsWithOrdering(t *testing.T) {
-	var list []uint64
+func TestSeedsWithOrdering(t *testing.T) { runAll(t, seedsOfEveryKind(orderingSeeds)) }
+
+func TestSeedsWithIndexes(t *testing.T) { runAll(t, seedsOfEveryKind(indexedSeeds)) }
+
+func seedsOfEveryKind(traffic uint64) (list []uint64) {
 	for i := range max(*seeds/10, 1) {
 		kinds := []uint64{0, firstDamagingSeed, firstStorySeed, firstCopiesSeed, deletingSeeds, agedSeeds, firstUpgradeSeed}
 		for _, kind := range append(kinds, firstFeedSeed+firstBulkSeed+firstStockSeed+firstAlikeSeed) {
-			list = append(list, orderingSeeds+kind+*from+i)
+			list = append(list, traffic+kind+*from+i)
 		}
 	}
-	runAll(t, list)
+	return list
 }
 
 func TestSeedsInBulk(t *testing.T) {
@@ -337,6 +340,7 @@ func (s *totals) add(result Result) {
 		s.Stranded += r.Stranded
 		s.Lost += r.Lost
 		s.Deleted += r.Deleted
+		s.IndexPages += r.IndexPages
 		s.WorkedOut += r.WorkedOut
 		s.WorkedOutAgain += r.WorkedOutAgain
 	}
@@ -345,7 +349,7 @@ func (s *totals) add(result Result) {
 func (s *totals) String() string {
 	return fmt.Sprintf("%d runs, %d failed, %d with several leaders in a region: %d faults, %d takeovers, "+
 		"%d steps of recovery, %d calls; %d writes acknowledged, %d stranded, %d lost with a region's disks; "+
-		"%d with stock, and %d records of stock replayed without force; %d tenants deleted",
+		"%d with stock, and %d records of stock replayed without force; %d tenants deleted; %d pages of indexes",
 		s.runs, s.failed, s.mixed, s.Faults, s.Takeovers, s.steps, s.Calls, s.Acknowledged, s.Stranded, s.Lost,
-		s.WorkedOut, s.WorkedOutAgain, s.Deleted)
+		s.WorkedOut, s.WorkedOutAgain, s.Deleted, s.IndexPages)
 }

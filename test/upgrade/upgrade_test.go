@@ -32,6 +32,9 @@ var gated = []struct {
 	{"POST", "/v1/tenants/spare/commits", `{"ops": [{"next": "order-no"}]}`, nil},
 	{"GET", "/v1/changes?from=now", "", nil},
 	{"GET", "/v1/changes?gap=fail", "", nil},
+	{"PUT", "/v1/tenants/spare/indexes/by-no", `{"fields": ["/no"]}`, nil},
+	{"GET", "/v1/tenants/spare/indexes/by-no/records", "", nil},
+	{"DELETE", "/v1/tenants/spare/indexes/by-no", "", nil},
 }
 
 var nodes = []string{"east-0", "west-0", "east-1", "west-1", "east-2", "west-2"}

@@ -42,6 +42,8 @@ type Market struct {
 	Safe bool
 	// Ordering adds keys that are not plain, reads with latest, snapshots and numbers, from the same moment on.
 	Ordering bool
+	// Indexed defines, drops and reads indexes, from the same moment on.
+	Indexed bool
 
 	rand    *rand.Rand
 	prefix  string

@@ -23,6 +23,9 @@ func (m *Market) Next(region pb.Region) *pb.Request {
 	if m.asksForSafe() && m.chance(0.02) {
 		return m.nextQuota()
 	}
+	if m.indexed() && m.chance(0.04) {
+		return m.changeIndex()
+	}
 	switch n := m.rand.IntN(1000); {
 	case n < 480:
 		return m.write(region)
@@ -75,6 +78,9 @@ func (m *Market) write(region pb.Region) *pb.Request {
 	if m.ordering() && m.chance(0.4) {
 		commit.Ops = m.numberedOrder(t)
 	}
+	if m.indexed() && m.chance(0.2) {
+		commit.Ops = m.tickets()
+	}
 	if m.chance(0.85) {
 		commit.IdempotencyKey = pb.NilIfEmpty(fmt.Sprintf("%s-k%d", m.prefix, m.serial))
 	}
@@ -93,7 +99,7 @@ func (m *Market) write(region pb.Region) *pb.Request {
 func (m *Market) op(t *tenant, key string) *pb.Op {
 	op := &pb.Op{Key: key}
 	if m.chance(0.85) {
-		op.Value = m.document()
+		op.Value = m.withLot(m.document())
 	}
 	switch n := m.rand.IntN(100); {
 	case n < 15:
@@ -156,6 +162,9 @@ func (m *Market) read() *pb.Request {
 		at.token = t.token
 	case n < 40 && len(m.tokens) > 0:
 		at = pick(m.rand, m.tokens)
+	}
+	if m.indexed() && m.chance(0.4) {
+		return m.query(at)
 	}
 	if m.ordering() && m.chance(0.3) {
 		return m.latestRead(at)

@@ -1,0 +1,44 @@
+package mutants
+
+func indexStory(name string) catcher { return catcher{"test/stories/indexes", name} }
+
+var indexMutants = []mutant{
+	oneEdit("indexes: leave the row of a record's old values",
+		"shard/apply/indexes.go", "if was[i] != nil {", "if false {",
+		catcher{"test/simulation", "TestSeedsWithIndexes"}),
+	oneEdit("indexes: leave a stranded write's rows",
+		"shard/apply/kind_write.go", "c.moveRows(e.Tenant, e.IndexRows.GetAdded(), e.IndexRows.GetRemoved())", "",
+		indexStory("TestAReplayWorksOutItsRowsAgainAndForceDoesNotPassAUniqueIndex")),
+	oneEdit("indexes: replay a write without its rows",
+		"shard/apply/ledger_replay.go", "IndexRows: rows,", "",
+		indexStory("TestAReplayWorksOutItsRowsAgainAndForceDoesNotPassAUniqueIndex")),
+	oneEdit("indexes: judge uniqueness by the store alone",
+		"shard/apply/indexes.go", "holders[string(row.Key)] = row.Value", "",
+		indexStory("TestAUniqueIndexJudgesACommitByItsOutcome")),
+	oneEdit("indexes: keep no rows for writes behind a build",
+		"shard/apply/indexes.go", "(x.BuildFrom == nil || record < *x.BuildFrom)", "x.BuildFrom == nil",
+		indexStory("TestWritesGoOnOnBothSidesOfABuild")),
+	oneEdit("indexes: answer from an index that is being built",
+		"shard/reads/indexes.go", "case x.BuildFrom != nil:", "case false:",
+		indexStory("TestWritesGoOnOnBothSidesOfABuild")),
+	oneEdit("indexes: leave a build to the region that began it",
+		"shard/apply/indexes_steps.go", "t.Indexes > 0 && t.Owner == c.Here", "false",
+		indexStory("TestTheSurvivorFinishesABuildWhoseStepsWereStranded")),
+	oneEdit("indexes: acknowledge a definition that a takeover could undo",
+		"shard/apply/indexes_steps.go", ", Offset: c.ShardState.Outbox.End}", "}",
+		indexStory("TestADefinitionOrADropIsNotAcknowledgedBeforeTheOtherRegionHasIt")),
+	oneEdit("indexes: leave the rows of a lost record",
+		"shard/apply/indexes.go", "\tw.removeRowsOfUnreadable()\n", "",
+		indexStory("TestReplacingALostRecordRemovesItsRows")),
+	oneEdit("indexes: build past a lost record",
+		"shard/apply/indexes_steps.go", `case lost != "":`, `case false && lost != "":`,
+		indexStory("TestABuildThatMeetsALostRecordFailsAndStopsNothing")),
+	oneEdit("indexes: hold a snapshot without its rows",
+		"shard/reads/snapshot.go", "schema.Indexes, schema.IndexRows)", "schema.Indexes)",
+		indexStory("TestASnapshotOfAnIndexOutlastsWritesAndNoCursorPassesForAnotherIndexs")),
+	oneEdit("indexes: build on a full disk",
+		"shard/indexes.go", "space := s.Space()", "space := s.Space()\n\tspace.Full, space.Room.Writes = false, 1<<40",
+		indexStory("TestABuildWaitsForRoomOnTheDisks")),
+}
+
+func init() { mutants = append(mutants, indexMutants...) }

@@ -1,0 +1,69 @@
+package simulation
+
+import (
+	"fmt"
+	"slices"
+
+	"tidewell.dev/homeport/internal/limits"
+	pb "tidewell.dev/homeport/proto/homeportv1"
+	"tidewell.dev/homeport/test/history"
+)
+
+// checkIndexes runs once the faults are over. Every build and every drop must end, and no acknowledged definition may be gone.
+// It then reads each index whole in both regions, for the checker to compare with the records.
+func (r *run) checkIndexes() {
+	if !r.clients.market.Indexed {
+		return
+	}
+	for _, region := range regions {
+		var tenants []*pb.Tenant
+		r.await("the end of all work on indexes", func() (err error) {
+			tenants, err = r.clients.tenants(region)
+			for _, t := range tenants {
+				building := slices.ContainsFunc(t.Indexes, func(x *pb.Index) bool { return x.State == pb.IndexBuilding })
+				ready := slices.ContainsFunc(t.Indexes, func(x *pb.Index) bool { return x.State == pb.IndexReady })
+				if building || !ready && t.IndexBytes != 0 {
+					return fmt.Errorf("%s has %v", region.Name(), t)
+				}
+			}
+			return err
+		})
+		for _, t := range tenants {
+			r.checkDefinitionsKept(t)
+			for _, x := range t.Indexes {
+				if x.State != pb.IndexReady {
+					continue
+				}
+				list := &pb.ListRequest{Tenant: t.Name, Index: &x.Name, Limit: limits.PageItems}
+				r.await("a read of an index", func() error {
+					call := r.clients.record(r.clients.ask(region, &pb.Request{Body: &pb.Request_List{List: list}}))
+					if !call.OK() && call.Response.GetError().GetDamagedKey() == "" {
+						return fmt.Errorf("%v", call)
+					}
+					return nil
+				})
+			}
+		}
+	}
+	r.awaitRest("the work on indexes")
+}
+
+func (r *run) checkDefinitionsKept(t *pb.Tenant) {
+	lossy := func(f *history.Fault) bool { return f.Kind == history.LostDisks || f.Kind == history.FalseWord }
+	if slices.ContainsFunc(r.history.Faults, lossy) {
+		return
+	}
+	for _, call := range r.history.Calls {
+		put := call.Request.GetPutIndex()
+		if put.GetTenant() != t.Name || !call.OK() || t.Index(put.Name) != nil {
+			continue
+		}
+		mayDrop := func(drop *history.Call) bool {
+			d := drop.Request.GetDeleteIndex()
+			return d.GetTenant() == t.Name && d.Name == put.Name && !drop.NotApplied() && (!drop.OK() || drop.End >= call.Start)
+		}
+		if !slices.ContainsFunc(r.history.Calls, mayDrop) {
+			r.failf("an index that was acknowledged is gone: %v", call)
+		}
+	}
+}
