@@ -37,6 +37,8 @@ sketch that we began from, and *the peak* is [benchmarks/workloads/peak.json](..
 - [The owner works changes out](decisions/the-owner-works-changes-out.md): adds and merges on a document's text, conflicts by field, and an order from both coasts
 - [One write, one fate](decisions/one-write-one-fate.md): replays and discards across successive takeovers, and a stranded write that came back
 - [Safe writes](decisions/safe-writes.md): one rule for the feed, for callers, and for creations and quotas
+- [Indexes](decisions/indexes.md): rows in the write's own entry, and why they are no hidden records
+- [Dividing package shard](decisions/dividing-shard.md): five packages by type, and how a move was shown to change nothing
 - [Numbers](decisions/numbers.md): why a sequence gives no number twice, with nothing to do at a takeover, and where that ends
 - [Latest and snapshot reads](decisions/latest-and-snapshot-reads.md): three checks at the owner, and a moment in the cursor
 - [Keys are text](decisions/keys-are-text.md): the seven places in which a key had been taken for plain, and one table of requests

@@ -1,0 +1,45 @@
+# Indexes
+
+**The problem.** The newest 50 open orders of 200,000 took a scan of 2 s. An index kept by hand in records cost seven operations a
+change, and a forced replay corrupted it. A page must equal a scan as of its `seq`, in both regions and through every fault.
+
+## Where the rows live
+
+| Option | Why not, or why |
+|---|---|
+| A consumer of the feed keeps them | It could be neither unique nor current in a cut |
+| Each region works them out as it applies a write | The other region would parse every document, and read every record that is overwritten. Today it reads nothing. Its rows would differ wherever it has lost a record |
+| Hidden records under the byte `0xFF`, as further operations of the entry | The first plan, and not built. The inbox and the undo need nothing then, but everything else that reads an entry's operations or the table of records must filter them: the feed, the logs, the ledger, tombstones, salvage, rescue, the count of records. One missed filter shows a row as a record, or files it as a write |
+| **A table of their own, and two lists in the write's entry** | Chosen. No reader of operations or records changed. The digest, a re-seed and a purge follow from the table's declaration. The entry lists the rows that it removes as well as those that it adds, so it needs no undo |
+
+The ledger needed two lines: it drops the lists, and a replay works them out again. The conflict `guard` needed none, since a listing
+rehearses the real replay.
+
+## Smaller decisions
+
+- **A query is a list** with an `index`. Tokens, `latest`, `snapshot`, passing on, admission and the accounts of memory came with that.
+- **Building and dropping are entries that list their rows.** One deletion of a range would be quicker, but could not be retracted, and the regions'
+  digests would differ after a takeover.
+- **No row is ever stale.** A write over a lost record cannot know its old values, so it looks through the index for them. The alternative was to check
+  each hit against its record. A check of uniqueness would then read a second record, which might be lost too, and stop the command.
+- **Long values are refused, not cut.** A cut value sorts wrongly, and would need that check as well.
+- **Numbers sort exactly,** as a power of ten and digits. A float would make 9007199254740993 equal to its neighbour in a unique index.
+- **A creation's indexes are further requests** by the node that took it. The region that creates a tenant may not own it, and only the owner may add entries about it.
+- **A restore defines indexes after the records.** Its commits could break a unique index on their way.
+
+## What the tests found
+
+The simulator's seeds from 7,000,000 define, drop and read four indexes under every fault. The checker's model sorts decoded values, and shares no code with the rows.
+
+- A follower that had not yet applied a definition said that there was no such index, and the quick path of reads skipped the check of the feature level. Such a refusal now asks the leader.
+- Every other failure was the checker's. It took a plain write to have no guard, so a stranded one that a unique index refuses for now seemed to have the conflict `earlier` without cause.
+  And it knew a snapshot's page by its cursor alone, which two queries may share.
+- Twelve bugs are planted in `test/mutants/indexes_test.go`. One survived at first: the story asked just after a cut, when the request is refused for another reason.
+
+## What is left
+
+- **Expiry** is not built. `"expire"` is refused as an unknown field.
+- A query's records are not prefetched together, so a cold page waits for the disk once for each.
+- A write over a lost record holds its shard for as long as the scan of the tenant's indexes takes.
+- An entry with rows that all three replicas lose cannot be rebuilt from its command, as a plain one may be. It takes the way of any other lost entry.
+- A definition that only lost disks had is not recovered from them. That takes a survivor that defined it alone, or the loss of both regions.
