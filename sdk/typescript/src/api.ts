@@ -174,6 +174,25 @@ export interface components {
             token: string;
             unconfirmed?: boolean;
         };
+        Index: {
+            detail?: string;
+            fields: string[];
+            keys?: string[];
+            name: string;
+            prefix: string;
+            state: string;
+            unique: boolean;
+        };
+        IndexDefinition: {
+            fields: string[];
+            /** @description At most 256 bytes of UTF-8, with no control character. */
+            prefix?: string;
+            unique?: boolean;
+        };
+        Indexes: {
+            items: components["schemas"]["Index"][];
+            next: string | null;
+        };
         InitResponse: {
             founded: boolean;
         };
@@ -785,6 +804,9 @@ export interface components {
             /** @enum {string|null} */
             home: null | "east" | "west";
             /** Format: int64 */
+            index_bytes?: number;
+            indexes?: components["schemas"]["Index"][];
+            /** Format: int64 */
             max_bytes: number | bigint | null;
             own_quota: boolean;
             /** @enum {string|null} */
@@ -809,6 +831,9 @@ export interface components {
         TenantToCreate: {
             /** @enum {string} */
             home: "east" | "west";
+            indexes?: {
+                [key: string]: components["schemas"]["IndexDefinition"];
+            };
         };
         Verdict: {
             /** @description What to do next. */
@@ -888,6 +913,9 @@ export type FailedOp = components['schemas']['FailedOp'];
 export type Failover = components['schemas']['Failover'];
 export type FailoverPlan = components['schemas']['FailoverPlan'];
 export type GetManyResponse = components['schemas']['GetManyResponse'];
+export type Index = components['schemas']['Index'];
+export type IndexDefinition = components['schemas']['IndexDefinition'];
+export type Indexes = components['schemas']['Indexes'];
 export type InitResponse = components['schemas']['InitResponse'];
 export type Link = components['schemas']['Link'];
 export type ListAuditResponse = components['schemas']['ListAuditResponse'];

@@ -125,6 +125,33 @@ FailoverPlan = TypedDict(
 )
 
 
+class Index(TypedDict):
+    detail: NotRequired[str]
+    fields: list[str]
+    keys: NotRequired[list[str]]
+    name: str
+    prefix: str
+    state: str
+    unique: bool
+
+
+Field: TypeAlias = str
+
+
+class IndexDefinition(TypedDict):
+    fields: list[Field]
+    prefix: NotRequired[str]
+    """
+    At most 256 bytes of UTF-8, with no control character.
+    """
+    unique: NotRequired[bool]
+
+
+class Indexes(TypedDict):
+    items: list[Index]
+    next: str | None
+
+
 class InitResponse(TypedDict):
     founded: bool
 
@@ -543,6 +570,8 @@ class Tenant(TypedDict):
     first_home: Literal["east", "west"] | None
     history: NotRequired[list[EpochChange]]
     home: Literal["east", "west"] | None
+    index_bytes: NotRequired[int]
+    indexes: NotRequired[list[Index]]
     max_bytes: int | None
     own_quota: bool
     owner: Literal["east", "west"] | None
@@ -563,6 +592,7 @@ class TenantDigest(TypedDict):
 
 class TenantToCreate(TypedDict):
     home: Literal["east", "west"]
+    indexes: NotRequired[dict[str, IndexDefinition]]
 
 
 class Verdict(TypedDict):
