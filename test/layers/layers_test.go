@@ -49,6 +49,7 @@ var rows = [][]string{
 	{"core/raft/replica/replicapb", "core/raft/replica/succession", "core/raft/replica/folder"},
 	{"core/storage/compression", "core/call", "core/raft/admission"},
 	{"core/frontdoor/quota"},
+	{"index"},
 	{"core/generation", "core/rota", "core/health", "edit", "alarm/cause"},
 	{"core/shard/ownership", "core/storage", "core/region/placement", "machine", "codec", "frames", "limits", "system/quiet", "system/shm", "system/threads"},
 	{"alarm", "core/storage/engine", "proto", "rawjson", "release", "system/userfile", "system/logqueue", "system/usage"},

@@ -34,7 +34,7 @@ var orderingMutants = []mutant{
 	},
 	{
 		"read a snapshot's later pages as they are now",
-		[]edit{{"shard/reads/snapshot.go", "r.pageOfRecords(q, store, moment)", "r.pageOfRecords(q, r.From, moment)"}},
+		[]edit{{"shard/reads/snapshot.go", "r.pageOfList(q, store, moment)", "r.pageOfList(q, r.From, moment)"}},
 		orderingSeeds,
 	},
 	{

@@ -102,7 +102,8 @@ func (s *stream) atEase() bool {
 	sent := s.delivered == a.Outbox.End && len(s.waiters) == 0 && s.counted.writes.Len() == 0 && !s.queued() && !s.peerStarved
 	taken := s.missing() == 0 && s.acknowledged == a.Inbox.End && s.proposals == 0 && !s.holding()
 	works := s.tending || s.reconciling || s.recording || s.reseeding || s.restoring || s.mergingLosses ||
-		s.histories.unfinished || s.leftOutSince != 0 || len(s.shard.State().Purges) > 0 || !s.lossesShared() || !s.recoveryShared()
+		s.histories.unfinished || s.leftOutSince != 0 || len(s.shard.State().Purges) > 0 || s.shard.State().IndexFrom != nil ||
+		!s.lossesShared() || !s.recoveryShared()
 	alarms := s.starved() || s.shard.State().MayHaveStandIns || s.shard.RefusesKeys() || a.NeedsEpochBump || a.OutOfEpochs()
 	return linked && sent && taken && !works && !alarms
 }
