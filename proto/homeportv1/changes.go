@@ -16,6 +16,7 @@ const (
 
 	// These are given only with ForArchive.
 	ChangeQuota    = "quota"
+	ChangeIndex    = "index"
 	ChangeHomes    = "homes"
 	ChangeSettings = "settings"
 	ChangeErased   = "erased"

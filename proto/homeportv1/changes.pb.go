@@ -339,10 +339,14 @@ type Change struct {
 	By string `protobuf:"bytes,8,opt,name=by,proto3" json:"by,omitempty"`
 	// Of a write that replays a stranded one: that item's id in the ledger.
 	ReplayOf string `protobuf:"bytes,9,opt,name=replay_of,json=replayOf,proto3" json:"replay_of,omitempty"`
-	// Only with for_archive. A reset has its tenant, whose seq, token and records are those of the reset. A write at which
-	// its tenant's sequences leap has their numbers. A "quota" has
-	// the tenant's name and new quota. A "homes" has the names and new homes of some tenants. A "settings" has all of a tenant
-	// that a walk has passed. An "erased" has none: it stands for a write whose tenant was deleted before the consumer had it.
+	// Only with for_archive, which has further kinds too:
+	// "reset": its tenant, whose seq, token and records are those of the reset.
+	// "write": its tenant's numbers, if its sequences leap here.
+	// "quota": the tenant's name and new quota.
+	// "index": the tenant's name, and one index. That has no fields if it was dropped, or has failed.
+	// "homes": the names and new homes of some tenants.
+	// "settings": all of a tenant that has had no write while the consumer was behind the logs.
+	// "erased": none. It stands for a write whose tenant was deleted before the consumer had it.
 	Tenants       []*Tenant `protobuf:"bytes,10,rep,name=tenants,proto3" json:"tenants,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -280,12 +280,18 @@ func (s *shopping) read(dir string, l *life, at int64) {
 func followTheRunbook(t *testing.T, c *harness.Cluster, dir string) {
 	homeport(t, c, "tenant", "create", "acme", "--home", "east")
 	homeport(t, c, "put", "acme", "order-1", `{"crates":1}`)
+	homeport(t, c, "index", "create", "acme", "copied", "--field", "/crates")
+	homeport(t, c, "index", "create", "acme", "dropped", "--field", "/status")
 	a := startArchiver(t, c, dir, "--metrics", "127.0.0.1:0")
 	homeport(t, c, "put", "acme", "order-1", `{"crates":2}`)
 	homeport(t, c, "tenant", "quota", "acme", "1MiB")
+	homeport(t, c, "index", "create", "acme", "followed", "--field", "/no", "--unique")
+	homeport(t, c, "index", "delete", "acme", "dropped")
 	good := homeport(t, c, "export", "acme")
 	homeport(t, c, "delete", "acme", "order-1")
 	homeport(t, c, "put", "acme", "junk", "0")
+	homeport(t, c, "index", "delete", "acme", "copied")
+	homeport(t, c, "index", "delete", "acme", "followed")
 	homeport(t, c, "tenant", "quota", "acme", "2MiB")
 	a.awaitPast(time.Now())
 

@@ -20,6 +20,7 @@ import (
 func (f *feeding) settingsOf(name string, t *keyspace.Row) *pb.Tenant {
 	described := f.shard.DescribeTenant(name, t)
 	described.History, described.Numbers = f.EpochChanges(name), f.HighestNumber(name, t, f.View.ShardState)
+	described.Indexes = f.DescribeIndexes(name, t)
 	return described
 }
 
@@ -57,12 +58,29 @@ func (f *feeding) passSettings(e *shardpb.Entry) bool {
 		item.Kind, item.Tenant = pb.ChangeQuota, e.Tenant
 		item.Tenants = []*pb.Tenant{{Name: e.Tenant, OwnQuota: e.MaxBytes != nil, MaxBytes: e.MaxBytes}}
 	}
+	if x := changedIndex(e.Indexing); x != nil && f.wants(e.Tenant) {
+		item.Kind, item.Tenant = pb.ChangeIndex, e.Tenant
+		item.Tenants = []*pb.Tenant{{Name: e.Tenant, Indexes: []*pb.Index{x}}}
+	}
 	for _, h := range e.Handovers {
 		if h.Home != h.WasHome && f.wants(h.Tenant) {
 			item.Tenants = append(item.Tenants, &pb.Tenant{Name: h.Tenant, Home: h.Home})
 		}
 	}
 	return len(item.Tenants) == 0 || f.give(item)
+}
+
+// changedIndex returns an index that has been defined, or only the name of one that has been dropped or has failed.
+// It returns nil for a step of building or clearing one.
+func changedIndex(change *shardpb.Indexing) *pb.Index {
+	counts := func(x *shardpb.Index) bool { return x.GetName() != "" && x.Failure == "" }
+	switch was, now := change.GetWas(), change.GetNow(); {
+	case counts(now) && change.Defines:
+		return keyspace.DescribeIndex(now)
+	case counts(was) && !counts(now):
+		return &pb.Index{Name: was.Name}
+	}
+	return nil
 }
 
 // giveErased tells of a write whose tenant has since been deleted.

@@ -3,6 +3,7 @@ package past
 import (
 	"cmp"
 	"fmt"
+	"slices"
 
 	"tidewell.dev/homeport/internal/operate/archive/event"
 	"tidewell.dev/homeport/internal/operate/archive/folder"
@@ -53,6 +54,13 @@ func (t *tenantAt) event(e *event.Event) error {
 		t.settings.OwnQuota, t.settings.MaxBytes = changed.OwnQuota, changed.MaxBytes
 	case pb.ChangeHomes:
 		t.settings.Home = changed.Home
+	case pb.ChangeIndex:
+		for _, x := range changed.Indexes {
+			t.settings.Indexes = slices.DeleteFunc(t.settings.Indexes, func(had *pb.Index) bool { return had.Name == x.Name })
+			if len(x.Fields) > 0 {
+				t.settings.Indexes = append(t.settings.Indexes, x)
+			}
+		}
 	case pb.ChangeSettings:
 		t.settings = changed
 	default:
