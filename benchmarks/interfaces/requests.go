@@ -51,6 +51,8 @@ var requestKinds = []requestKind{
 	{name: "1000 keys", verb: reads, data: orders, limit: 1000, callers: 16, goCallers: 16},
 	{name: "put 400 B", verb: put, data: orders, callers: 128, goCallers: 1024},
 	{name: "numbered put", verb: order, data: orders, callers: 128, goCallers: 1024},
+	{name: "put by 64", verb: put, data: orders, callers: 64, goCallers: 64},
+	{name: "crowded put", verb: put, data: orders, callers: 1024, goCallers: 8000},
 	{name: "put 50 KB", verb: put, data: catalogues, callers: 8, goCallers: 8},
 }
 

@@ -12,11 +12,12 @@ import (
 const (
 	// A stream is busy if it brings busyBatches in one activeStreamsPeriod.
 	activeStreamsPeriod = 250 * time.Millisecond
-	busyBatches         = 4
+	busyBatches         = 2
 	// These are the units of machine.Gap. A write's wait matters more.
 	unitReadGap  = time.Millisecond
 	unitWriteGap = 600 * time.Microsecond
-	longestGap   = 25 * time.Millisecond
+	// No gap is longer than mostUnits of them, which two hundred clients of a full machine need.
+	mostUnits = 50
 )
 
 // activeStreams chooses the gap that the node asks each client to leave between its batches of one kind.
@@ -85,5 +86,5 @@ func (c *activeStreams) fillMachine(now machine.Instant) bool { return int64(now
 
 func (c *activeStreams) asked() time.Duration {
 	_, spare := c.slack()
-	return min(machine.Gap(c.unit, max(1, int(c.streams.Load())), spare), longestGap)
+	return min(machine.Gap(c.unit, max(1, int(c.streams.Load())), spare), mostUnits*c.unit)
 }

@@ -216,7 +216,7 @@ func TestTheGapGrowsWithBusyStreamsAndNotWithBatches(t *testing.T) {
 		{streams: 64, batches: busyBatches, gap: 4 * unitReadGap},
 		{streams: 4, batches: busyBatches, load: 0.5, gap: 2 * unitReadGap},
 		{streams: 4, batches: busyBatches, load: 1, gap: 8 * unitReadGap},
-		{streams: 10_000, batches: busyBatches, gap: longestGap},
+		{streams: 20_000, batches: busyBatches, gap: mostUnits * unitReadGap},
 		{streams: 1000, batches: busyBatches - 1, gap: unitReadGap / 2},
 	} {
 		c, streams := newActiveStreams(unitReadGap), make([]periodCount, test.streams)
