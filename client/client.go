@@ -190,6 +190,7 @@ func (c *cluster) watch() {
 		for _, r := range c.regions {
 			if r != nil {
 				r.reviewShards()
+				r.crowd.age()
 				for _, n := range r.routes.Load().nodes {
 					n.sweep(now)
 				}

@@ -24,19 +24,18 @@ type node struct {
 	wake    chan struct{} // there is something to send
 
 	// For choosing a node without a lock.
-	owed       atomic.Int32 // calls that are queued or sent
-	speed      speed
-	slowTicks  atomic.Int64 // for which speed has been swampedSpeed or worse
-	writeSpeed speed
-	askedGaps  struct{ reads, writes atomic.Int64 }
-	behind     atomic.Pointer[[]uint32] // the shards that it last said it is behind in, or nil
-	busyUntil  atomic.Int64             // by clock; shortly after it last said that writes keep it busy
-	boarding   atomic.Bool              // a batch is waiting to leave
-	reads      timetable                // also for the other replicas of its shards, if it has the lowest address of them
-	quiet      atomic.Int32             // ticks since it was heard, while it owed something
-	broke      atomic.Pointer[pb.Error] // why there is no connection, until there is one again
-	noNodes    atomic.Bool              // it last said that it is cut off
-	greeted    atomic.Bool              // there has been a connection
+	owed      atomic.Int32 // calls that are queued or sent
+	speed     speed
+	slowTicks atomic.Int64 // for which speed has been swampedSpeed or worse
+	askedGaps struct{ reads, writes atomic.Int64 }
+	behind    atomic.Pointer[[]uint32] // the shards that it last said it is behind in, or nil
+	busyUntil atomic.Int64             // by clock; shortly after it last said that writes keep it busy
+	boarding  atomic.Bool              // a batch is waiting to leave
+	reads     timetable                // also for the other replicas of its shards, if it has the lowest address of them
+	quiet     atomic.Int32             // ticks since it was heard, while it owed something
+	broke     atomic.Pointer[pb.Error] // why there is no connection, until there is one again
+	noNodes   atomic.Bool              // it last said that it is cut off
+	greeted   atomic.Bool              // there has been a connection
 
 	hello atomic.Pointer[pb.ResponseBatch] // what it last said of itself, or nil
 
@@ -46,6 +45,7 @@ type node struct {
 	queue     []*call
 	due       time.Duration // when the queue leaves
 	writing   bool          // the queue has a write in it
+	releases  uint32        // the crowd's, when the queue began
 	writes    timetable
 	sent      map[uint64]*call
 	bytes     int
@@ -128,9 +128,7 @@ func (n *node) heard(batch *pb.ResponseBatch, responses ...[]byte) {
 	if i := slices.IndexFunc(calls, func(k *call) bool { return k != nil && k.traits.prompt }); i >= 0 {
 		n.speed.observe(clock() - calls[i].left)
 	}
-	if i := slices.IndexFunc(calls, func(k *call) bool { return k != nil && k.traits.writes }); i >= 0 {
-		n.writeSpeed.observe(min(clock()-calls[i].left, 6*usualGap)) // A write that crossed the link must count for little.
-	}
+	n.region.crowd.leave(calls...)
 	n.deliver(calls, responses)
 }
 
@@ -194,6 +192,9 @@ func (n *node) withdraw(chosen func(k *call, sent bool) bool) (unsent, sent []*c
 			sent = append(sent, k)
 		}
 	}
+	n.region.crowd.depart(unsent...)
+	n.region.crowd.leave(unsent...)
+	n.region.crowd.leave(sent...)
 	return unsent, sent
 }
 

@@ -135,14 +135,15 @@ func TestAnAmpleBatchDoesNotWaitForItsTime(t *testing.T) {
 	if frame != nil || wait <= 0 {
 		t.Fatalf("%d reads did not wait for others", ampleRequests-1)
 	}
-	last := &call{}
+	last := &call{tenant: "acme"}
+	n.region.crowd.largest.Store(2 * ampleRequests)
 	n.queue = append(n.queue, last)
 	n.schedule(last)
 	if len(n.wake) == 0 {
 		t.Error("the sender was not woken")
 	}
 	n.due = clock() + time.Hour
-	n.askedGaps.reads.Store(int64(2 * usualGap))
+	n.askedGaps.reads.Store(int64(2 * wideGap))
 	frame, _ = n.nextBatch(nil)
 	if frame != nil {
 		t.Fatal("it left early for a node that had asked for a wide gap")

@@ -26,6 +26,7 @@ type region struct {
 	heard       atomic.Int64 // when a node last answered or hung up
 	direct      atomic.Bool  // its addresses have turned out to be those of nodes, and not of gateways
 	trouble     trouble
+	crowd       crowd
 }
 
 func (r *region) silence() time.Duration { return clock() - time.Duration(r.heard.Load()) }

@@ -21,7 +21,7 @@ var (
 	muchSlack = slack{10 * time.Millisecond, batchRequests}
 )
 
-// speed is how long a node has lately taken to answer a plain read, or a write. Updates may race; it is only a guide.
+// speed is how long a node has lately taken to answer a plain read. Updates may race; it is only a guide.
 type speed struct{ mean atomic.Int64 }
 
 func (s *speed) get() time.Duration { return time.Duration(s.mean.Load()) }

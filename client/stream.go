@@ -157,8 +157,7 @@ func (n *node) nextBatch(spare []byte) (frame []byte, wait time.Duration) {
 	}
 	wall := time.Now()
 	now := wall.Sub(programStart)
-	wait = n.due - now
-	if wait > 0 && len(n.queue) < n.ample() {
+	if wait = n.wait(now); wait > 0 {
 		return nil, wait
 	}
 	count, size := 0, 0
@@ -197,6 +196,7 @@ func (n *node) nextBatch(spare []byte) (frame []byte, wait time.Duration) {
 		}
 		frame = appendRequest(frame, k.encoded, n.lastID, k.deadline.Sub(wall), expiry, onlyIn)
 	}
+	n.region.crowd.depart(n.queue[:count]...)
 	n.queue = slices.Delete(n.queue, 0, count)
 	n.boarding.Store(len(n.queue) > 0)
 	return frame, 0

@@ -212,10 +212,10 @@ func TestTheGapGrowsWithBusyStreamsAndNotWithBatches(t *testing.T) {
 		gap              time.Duration
 		load             float64
 	}{
-		{streams: 2, batches: 10_000, gap: unitReadGap},
-		{streams: 32, batches: busyBatches, gap: 4 * unitReadGap},
-		{streams: 2, batches: busyBatches, load: 0.5, gap: 2 * unitReadGap},
-		{streams: 2, batches: busyBatches, load: 1, gap: 4 * unitReadGap},
+		{streams: 4, batches: 10_000, gap: unitReadGap},
+		{streams: 64, batches: busyBatches, gap: 4 * unitReadGap},
+		{streams: 4, batches: busyBatches, load: 0.5, gap: 2 * unitReadGap},
+		{streams: 4, batches: busyBatches, load: 1, gap: 4 * unitReadGap},
 		{streams: 1000, batches: busyBatches, gap: longestGap},
 		{streams: 1000, batches: busyBatches - 1},
 	} {
