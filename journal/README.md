@@ -737,6 +737,7 @@ what that cost, which test shows it and who found it.
 - [1660. A new CPU limit was ignored](bugs/1660-a-new-cpu-limit-was-ignored.md)
 - [1313. A node that nobody could dial held up repairs](bugs/1313-an-undialable-node-held-up-repairs.md)
 - [1314. One follower's slow disk slowed reads with a token](bugs/1314-one-slow-disk-slowed-reads.md)
+- [1661. A backlog stalled the Go client, and `make compare` did not end](bugs/1661-a-backlog-stalled-the-client.md)
 - [1330. No build with Go 1.27](bugs/1330-no-build-with-go-1-27.md)
 - [1332. The example shop hung on a new item after a takeover](bugs/1332-the-shop-hung-on-a-new-item-after-a-takeover.md)
 - [1333. Generated types refused a commit's condition](bugs/1333-generated-types-refused-a-condition.md)

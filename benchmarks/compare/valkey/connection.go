@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"strconv"
 	"strings"
 
 	"github.com/redis/go-redis/v9"
@@ -136,10 +137,11 @@ func status(ctx context.Context, to pipes, s rival.Statement) func() [][][]byte 
 
 func digest(ctx context.Context, to pipes, _ rival.Statement) func() [][][]byte {
 	east, west := to[pb.East].Do(ctx, "DEBUG", "DIGEST"), to[pb.West].Do(ctx, "DEBUG", "DIGEST")
-	eastRecords, westRecords := to[pb.East].Get(ctx, " records"), to[pb.West].Get(ctx, " records")
+	// A region that owns no tenant has no count. GET would give that as an error, and fail the whole batch.
+	eastRecords, westRecords := to[pb.East].MGet(ctx, " records"), to[pb.West].MGet(ctx, " records")
 	return func() [][][]byte {
-		inEast, _ := eastRecords.Uint64()
-		inWest, _ := westRecords.Uint64()
+		inEast, _ := strconv.Atoi(string(text(eastRecords.Val()[0])))
+		inWest, _ := strconv.Atoi(string(text(westRecords.Val()[0])))
 		return [][][]byte{{fmt.Append(nil, east.Val(), west.Val()), fmt.Append(nil, inEast+inWest)}}
 	}
 }
