@@ -29,7 +29,8 @@ type activeStreams struct {
 	unit time.Duration
 	// slack returns how many processors the process may use, and how many of them are to spare.
 	slack func() (processors int, spare float64)
-	gap   atomic.Int64
+	// streams were busy in the last period that had any.
+	streams atomic.Int64
 	// fullUntil is a machine.Instant, shortly after the machine last had no more than fullShare to spare.
 	fullUntil atomic.Int64
 
@@ -73,9 +74,8 @@ func (c *activeStreams) noteBatch(stream *periodCount, now machine.Instant) {
 	if !began {
 		return
 	}
-	processors, spare := c.slack()
-	c.gap.Store(int64(min(machine.Gap(c.unit, streams, spare), longestGap)))
-	if spare <= fullShare*float64(processors) {
+	c.streams.Store(int64(streams))
+	if processors, spare := c.slack(); spare <= fullShare*float64(processors) {
 		c.fullUntil.Store(int64(now.Add(4 * activeStreamsPeriod)))
 	}
 }
@@ -83,4 +83,7 @@ func (c *activeStreams) noteBatch(stream *periodCount, now machine.Instant) {
 // fillMachine reports whether there are busy streams, on a machine that has little time to spare.
 func (c *activeStreams) fillMachine(now machine.Instant) bool { return int64(now) < c.fullUntil.Load() }
 
-func (c *activeStreams) asked() time.Duration { return time.Duration(c.gap.Load()) }
+func (c *activeStreams) asked() time.Duration {
+	_, spare := c.slack()
+	return min(machine.Gap(c.unit, max(1, int(c.streams.Load())), spare), longestGap)
+}

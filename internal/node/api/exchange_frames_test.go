@@ -217,7 +217,7 @@ func TestTheGapGrowsWithBusyStreamsAndNotWithBatches(t *testing.T) {
 		{streams: 4, batches: busyBatches, load: 0.5, gap: 2 * unitReadGap},
 		{streams: 4, batches: busyBatches, load: 1, gap: 4 * unitReadGap},
 		{streams: 1000, batches: busyBatches, gap: longestGap},
-		{streams: 1000, batches: busyBatches - 1},
+		{streams: 1000, batches: busyBatches - 1, gap: unitReadGap / 2},
 	} {
 		c, streams := newActiveStreams(unitReadGap), make([]periodCount, test.streams)
 		c.slack = func() (int, float64) { return 2, 2 * (1 - test.load) }

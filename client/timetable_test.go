@@ -1,0 +1,91 @@
+package client
+
+import (
+	"testing"
+	"time"
+
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
+
+func TestABusyClientSendsOneBatchAGapAndNoneWaitsLonger(t *testing.T) {
+	const gap, gaps = time.Millisecond, 1000
+	var table timetable
+	batches := 0
+	for now := time.Duration(0); now < gaps*gap; batches++ {
+		leaves := table.book(now, gap)
+		if waits := leaves > now; leaves > now+gap || waits == (batches <= spareBatches) {
+			t.Fatalf("batch %d was begun at %v, and leaves at %v", batches, now, leaves)
+		}
+		now = max(now, leaves) + time.Microsecond
+	}
+	if batches > gaps+spareBatches+1 {
+		t.Errorf("%d batches left in %d gaps", batches, gaps)
+	}
+}
+
+// slowRegion has two nodes that ask for a gap of an hour, and whose spare batches have been used.
+type slowRegion struct{ a, b *node }
+
+func newSlowRegion(t *testing.T) slowRegion {
+	r := newRegion(&cluster{ctx: t.Context()}, pb.East, []string{"a", "b"})
+	nodes := r.routes.Load().nodes
+	for _, n := range nodes {
+		n.stop = func() {} // so that it does not dial
+		n.askedGaps.reads.Store(int64(time.Hour))
+		n.reads.next.Store(int64(1000 * time.Hour))
+	}
+	return slowRegion{nodes[0], nodes[1]}
+}
+
+// leaves adds a read to a node's queue, and reports whether the queue then leaves.
+func leaves(n *node) bool {
+	n.enqueue(&call{cluster: n.region.cluster, region: n.region, tenant: "acme", done: func(Result) {}})
+	frame, _ := n.nextBatch(nil)
+	return frame != nil
+}
+
+func (r slowRegion) answerAll() {
+	for _, n := range []*node{r.a, r.b} {
+		n.withdraw(func(_ *call, sent bool) bool { return sent })
+	}
+}
+
+func TestAPoolOfWorkersWaitsOnlyForItsOwnCalls(t *testing.T) {
+	r := newSlowRegion(t)
+	for range 3 {
+		if !leaves(r.a) {
+			t.Fatal("a lone worker's read waits")
+		}
+		r.answerAll()
+	}
+	if !leaves(r.a) || leaves(r.a) {
+		t.Fatal("a second worker's read does not wait for the first worker's next")
+	}
+	if r.answerAll(); !leaves(r.a) {
+		t.Fatal("both workers wait")
+	}
+	if r.answerAll(); leaves(r.b) || !leaves(r.a) {
+		t.Fatal("two workers wait at two nodes, or the first did not wait for the second")
+	}
+	if frame, _ := r.b.nextBatch(nil); frame == nil {
+		t.Fatal("the batch for the other node stays")
+	}
+	r.answerAll()
+	for range 2 * ticksToForget {
+		r.a.region.crowd.age()
+	}
+	if !leaves(r.a) {
+		t.Error("the last worker still waits for one that has stopped")
+	}
+}
+
+func TestAReadThatIsAloneWaitsIfOthersHaveLatelyOverlapped(t *testing.T) {
+	r := newSlowRegion(t)
+	for range 5 {
+		leaves(r.a)
+	}
+	r.a.withdraw(func(*call, bool) bool { return true })
+	if leaves(r.a) {
+		t.Error("it left at once, as each read of a fleet of quiet clients then would")
+	}
+}
