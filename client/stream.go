@@ -12,6 +12,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"tidewell.dev/homeport/internal/frames"
+	"tidewell.dev/homeport/internal/lab"
 	"tidewell.dev/homeport/internal/limits"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
@@ -127,7 +128,7 @@ func (n *node) receive(c *connection) error {
 			return err
 		}
 		calls := n.heard(batch, c.responses...)
-		if len(calls) < manyAnswers || len(spare) == 0 {
+		if len(calls) < int(lab.Get("many", manyAnswers)) || len(spare) == 0 {
 			n.deliver(calls, c.responses)
 			continue
 		}

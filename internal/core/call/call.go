@@ -9,6 +9,7 @@ import (
 	"tidewell.dev/homeport/internal/codec"
 	"tidewell.dev/homeport/internal/core/call/callpb"
 	"tidewell.dev/homeport/internal/core/frontdoor/quota"
+	"tidewell.dev/homeport/internal/lab"
 	"tidewell.dev/homeport/internal/machine"
 )
 
@@ -145,6 +146,11 @@ func (l *Line[Q, A, PQ, PA]) room(to machine.Peer, part *callpb.Part) *callpb.Pa
 		l.flush(q)
 	}
 	q.size += size
+	if l.m.Self().Site == to.Site {
+		q.throttle.Gap = lab.Ms("near", nearGap)
+	} else {
+		q.throttle.Gap = lab.Ms("far", farGap)
+	}
 	q.throttle.Kick()
 	return q.open()
 }

@@ -3,6 +3,7 @@ package replica
 import (
 	"time"
 
+	"tidewell.dev/homeport/internal/lab"
 	"tidewell.dev/homeport/internal/machine"
 )
 
@@ -25,7 +26,8 @@ const (
 )
 
 func (h *Host) roundTime() time.Duration {
-	return min(max(shortestRound, h.commitTime*3/4), longestRound)
+	byCommit := time.Duration(float64(h.commitTime) * lab.Get("f", 0.75))
+	return lab.Ms("round", min(max(lab.Ms("least", shortestRound), byCommit, machine.Gap(lab.Ms("uround", 0), 1, h.m.Spare())), longestRound))
 }
 
 // noteCommitTime keeps a moving average, which a stall does not throw far off.
