@@ -47,22 +47,9 @@ type connection struct {
 	cork    *frames.Cork
 	secured net.Conn
 	reader  *bufio.Reader
-	received
-}
-
-// received is the batch that last came.
-type received struct {
-	frame     []byte
-	responses [][]byte // as they lie in the frame
-}
-
-// emptied returns the memory that is worth keeping for another batch.
-func (r received) emptied() received {
-	clear(r.responses)
-	if cap(r.frame) > bufferBytes {
-		r.frame = nil
-	}
-	return r
+	frame   []byte
+	// responses are those of the batch that was last received, as they lie in its frame.
+	responses [][]byte
 }
 
 // dial returns a connection that lasts until ctx ends, once the node has answered a ping on it. Calls wait for
@@ -123,7 +110,10 @@ func (c *connection) send(batch []byte) error {
 // receive returns the next batch, but for its responses. If the node has ended the stream, the error is the *pb.Error
 // that it gave.
 func (c *connection) receive() (*pb.ResponseBatch, error) {
-	c.received = c.emptied()
+	clear(c.responses)
+	if cap(c.frame) > bufferBytes {
+		c.frame = nil
+	}
 	if header, err := c.reader.Peek(frames.HeaderBytes); err == nil {
 		// A node is taken at its word, which spares the copies of a room that doubles.
 		c.frame = slices.Grow(c.frame[:0], min(frames.Length(header), limits.BatchBytes))

@@ -100,8 +100,8 @@ func (n *node) release(k *call) {
 	n.owed.Add(-1)
 }
 
-// heard notes a batch, and returns the call that each response is for. That is nil if it has been taken back.
-func (n *node) heard(batch *pb.ResponseBatch, responses ...[]byte) []*call {
+// heard delivers a batch of responses. Those to calls that were taken back are dropped.
+func (n *node) heard(batch *pb.ResponseBatch, responses ...[]byte) {
 	n.quiet.Store(0)
 	n.askedGaps.reads.Store(int64(time.Duration(batch.ReadGapUs) * time.Microsecond))
 	n.askedGaps.writes.Store(int64(time.Duration(batch.WriteGapUs) * time.Microsecond))
@@ -129,7 +129,7 @@ func (n *node) heard(batch *pb.ResponseBatch, responses ...[]byte) []*call {
 		n.speed.observe(clock() - calls[i].left)
 	}
 	n.region.crowd.leave(calls...)
-	return calls
+	n.deliver(calls, responses)
 }
 
 // deliver gives each response to its call, unless that is nil.

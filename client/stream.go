@@ -5,7 +5,6 @@ import (
 	"errors"
 	"net"
 	"slices"
-	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -20,10 +19,6 @@ const (
 	// A batch takes no further request once it has either.
 	batchBytes    = 1 << 20
 	batchRequests = 1024
-
-	// A batch of manyAnswers is worth waking another thread for. A connection has so many deliverers at most.
-	manyAnswers = 16
-	deliverers  = 4
 
 	shortestRedial = 50 * time.Millisecond
 	longestRedial  = time.Second
@@ -109,15 +104,7 @@ func (n *node) connect(ctx context.Context) error {
 	return err
 }
 
-// receive delivers answers until the connection fails. Each call's Done may take several microseconds, so at a hundred
-// thousand a second they would queue for one goroutine. It therefore leaves large batches to others, while it reads on.
 func (n *node) receive(c *connection) error {
-	var delivering sync.WaitGroup
-	defer delivering.Wait()
-	spare := make(chan received, deliverers)
-	for range deliverers {
-		spare <- received{}
-	}
 	for {
 		batch, err := c.receive()
 		if !errors.Is(err, net.ErrClosed) {
@@ -126,17 +113,7 @@ func (n *node) receive(c *connection) error {
 		if err != nil {
 			return err
 		}
-		calls := n.heard(batch, c.responses...)
-		if len(calls) < manyAnswers || len(spare) == 0 {
-			n.deliver(calls, c.responses)
-			continue
-		}
-		taken := c.received
-		c.received = <-spare
-		delivering.Go(func() {
-			n.deliver(calls, taken.responses)
-			spare <- taken.emptied()
-		})
+		n.heard(batch, c.responses...)
 	}
 }
 
