@@ -1,6 +1,7 @@
 package threads
 
 import (
+	"maps"
 	"math"
 	"testing"
 	"time"
@@ -18,6 +19,16 @@ func TestOnlyTheIdleTimeOfThePeriodIsSpare(t *testing.T) {
 		if !math.IsInf(got, 1) {
 			t.Errorf("if %s, the process is held to %v cores", when, got)
 		}
+	}
+}
+
+func TestOnlyTheProcessesOwnCoresAreRead(t *testing.T) {
+	const stat = "cpu  9 9 9 900 900 9\ncpu0 1 2 3 400 50 6\ncpu1 1 2 3 700 0 6\ncpu10 1 2 3 100 100 6\nintr 1 2 3 4 5 6\n"
+	if got := parseIdle(stat, []int{0, 10}); !maps.Equal(got, map[int]float64{0: 4.5, 10: 2}) {
+		t.Errorf("cores 0 and 10 have been idle for %v", got)
+	}
+	if got := parseIdle(stat, []int{0, 2}); got != nil {
+		t.Errorf("a list that lacks one of them gave %v", got)
 	}
 }
 
