@@ -126,15 +126,19 @@ func (l *Line[Q, A, PQ, PA]) settle(id uint64, answer *A) {
 func (l *Line[Q, A, PQ, PA]) queue(to machine.Peer) *queue {
 	q := l.queues[to]
 	if q == nil {
-		gap := nearGap
-		if to.Site != l.m.Self().Site {
-			gap = farGap
-		}
 		q = &queue{to: to}
-		q.throttle = machine.NewThrottle(l.m, gap, func() { l.flush(q) })
+		q.throttle = machine.NewThrottle(l.m, l.gap(to), func() { l.flush(q) })
 		l.queues[to] = q
 	}
 	return q
+}
+
+// gap shrinks within a region while cores are to spare. A write that a follower passes to its leader waits for it twice.
+func (l *Line[Q, A, PQ, PA]) gap(to machine.Peer) time.Duration {
+	if to.Site != l.m.Self().Site {
+		return farGap
+	}
+	return min(nearGap, machine.Gap(nearGap, 1, l.m.Spare()))
 }
 
 // room returns the packet that a part should join.
@@ -166,7 +170,7 @@ func (l *Line[Q, A, PQ, PA]) flush(q *queue) {
 		q.packet.Number, q.packet.Urgent = q.window.launch(q.size, l.m.Now())
 	}
 	l.m.Send(q.to, l.topic, codec.Encode(q.packet))
-	q.packet, q.size = nil, 0
+	q.packet, q.size, q.throttle.Gap = nil, 0, l.gap(q.to)
 }
 
 // hear does the part of receiving a packet that concerns the windows, on both sides.
