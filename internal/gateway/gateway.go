@@ -57,6 +57,7 @@ type Config struct {
 const drainTime = limits.GatewayHold + time.Second
 
 // leastThreads go on serving while the kernel has given one of them a wait behind the machine's applications.
+// On a machine with a core to spare none has such a wait, and one thread is a quarter cheaper.
 const leastThreads = 3
 
 // Run is a gateway's process. It returns when ctx ends.

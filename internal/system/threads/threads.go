@@ -28,50 +28,51 @@ const (
 	targetLoad  = 0.6
 )
 
-// Govern sets GOMAXPROCS until ctx ends. It keeps at least so many threads if the process may have them, and never has
+// Govern sets GOMAXPROCS until ctx ends. While no core is to spare it keeps at least so many threads. It never has
 // more than [Limit] but on a two-core machine. It calls resize with each new limit.
 func Govern(ctx context.Context, least int, resize func(processors int)) {
 	defer func() { runtime.GOMAXPROCS(Limit()) }()
-	g, asked := newGovernor(least, Limit(), countCores()), time.Now()
+	g, asked := newGovernor(Limit(), countCores()), time.Now()
 	var slack gauge
 	for began, spent := time.Now(), usage.CPU(); ctx.Err() == nil; {
 		time.Sleep(period)
 		took, used := time.Since(began), usage.CPU()-spent
 		began, spent = began.Add(took), spent+used
 		slack.observe(began, spent)
-		threads := g.observe(float64(used)/float64(took), took-period)
+		if g.observe(float64(used)/float64(took), took-period); Spare() < 1 {
+			g.threads = max(g.threads, min(least, g.most))
+		}
 		// No limit is less than one thread, so a process that needs no more does not ask.
-		if (threads > 1 || g.most == 1) && began.Sub(asked) >= limitPeriod {
+		if (g.threads > 1 || g.most == 1) && began.Sub(asked) >= limitPeriod {
 			if asked = began; refreshLimit() {
-				g = newGovernor(least, Limit(), countCores())
-				threads = g.threads
+				g = newGovernor(Limit(), countCores())
 				resize(Limit())
 			}
 		}
-		runtime.GOMAXPROCS(threads)
+		runtime.GOMAXPROCS(g.threads)
 	}
 }
 
 type governor struct {
 	// A process that uses fewer cores than light gets one thread, and any other at least several.
-	light                float64
-	least, several, most int
+	light         float64
+	several, most int
 
 	threads, periods int
 	cores            float64 // summed over the periods
 	waited           bool    // a tick was late in them, so the process may have wanted more than it used
 }
 
-func newGovernor(least, processors, cores int) *governor {
+func newGovernor(processors, cores int) *governor {
 	switch {
 	case processors > 2:
-		return &governor{light: 1, least: min(least, processors), several: 2, most: processors, threads: processors}
+		return &governor{light: 1, several: 2, most: processors, threads: processors}
 	case processors == 2 && cores == 2:
 		// The kernel takes much of both cores, and Go looks at the network only with a thread that has nothing else to
 		// do. So one thread is left sooner, before requests queue for it, and for three.
-		return &governor{light: 0.45, least: min(least, 3), several: 3, most: 3, threads: 3}
+		return &governor{light: 0.45, several: 3, most: 3, threads: 3}
 	default: // There is nothing to choose.
-		return &governor{least: processors, several: processors, most: processors, threads: processors}
+		return &governor{several: processors, most: processors, threads: processors}
 	}
 }
 
@@ -92,6 +93,5 @@ func (g *governor) observe(cores float64, delay time.Duration) int {
 	g.waited = false
 	g.periods = 0
 	g.cores = 0
-	g.threads = max(g.threads, g.least)
 	return g.threads
 }

@@ -27,7 +27,7 @@ func follow(t *testing.T, g *governor, steps []step) {
 }
 
 func TestThreadsFollowTheLoad(t *testing.T) {
-	follow(t, newGovernor(1, 6, 6), []step{
+	follow(t, newGovernor(6, 6), []step{
 		{"a short lull", calmPeriods - 1, 0.1, 0, 6},
 		{"a long one", 1, 0.1, 0, 1},
 		{"a load that one thread holds", 3 * calmPeriods, 0.7, 0, 1},
@@ -40,7 +40,7 @@ func TestThreadsFollowTheLoad(t *testing.T) {
 }
 
 func TestTwoCoresHaveOneThreadOrThree(t *testing.T) {
-	follow(t, newGovernor(1, 2, 2), []step{
+	follow(t, newGovernor(2, 2), []step{
 		{"a light load", calmPeriods, 0.2, 0, 1},
 		{"one that would keep a lone thread busy", calmPeriods, 0.6, 0, 3},
 		{"a flood", 2, 2, 0, 3},
@@ -50,7 +50,7 @@ func TestTwoCoresHaveOneThreadOrThree(t *testing.T) {
 }
 
 func TestAProcessThatWaitsForCoresIsNotTakenForALightOne(t *testing.T) {
-	follow(t, newGovernor(1, 2, 2), []step{
+	follow(t, newGovernor(2, 2), []step{
 		{"a wait for a core", 1, 0.4, 2 * late, 3},
 		{"the rest of that second", calmPeriods - 1, 0.4, 0, 3},
 		{"a second with no wait", calmPeriods, 0.4, 0, 1},
