@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"tidewell.dev/homeport/internal/lab"
 	"tidewell.dev/homeport/internal/machine"
 	"tidewell.dev/homeport/internal/system/threads"
 )
@@ -85,5 +86,9 @@ func (c *activeStreams) fillMachine(now machine.Instant) bool { return int64(now
 
 func (c *activeStreams) asked() time.Duration {
 	_, spare := c.slack()
-	return min(machine.Gap(c.unit, max(1, int(c.streams.Load())), spare), longestGap)
+	name, unit := "r", "ur"
+	if c.unit == unitWriteGap {
+		name, unit = "w", "uw"
+	}
+	return lab.Ms(name, min(machine.Gap(lab.Ms(unit, c.unit), max(1, int(c.streams.Load())), spare), lab.Ms("longest", longestGap)))
 }

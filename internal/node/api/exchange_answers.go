@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"tidewell.dev/homeport/internal/frames"
+	"tidewell.dev/homeport/internal/lab"
 	"tidewell.dev/homeport/internal/limits"
 	"tidewell.dev/homeport/internal/machine"
 	pb "tidewell.dev/homeport/proto/homeportv1"
@@ -218,7 +219,7 @@ func (e *exchange) timeout() time.Duration {
 	case e.working > 0:
 		return sendGap
 	}
-	return sendGap - e.server.now().Sub(e.lastSent)
+	return max(sendGap, time.Duration(lab.Get("late", 0)*float64(e.server.readers.asked()))) - e.server.now().Sub(e.lastSent)
 }
 
 // sendMessage sends the head of the queue. It returns an error once the stream has nothing more to do.

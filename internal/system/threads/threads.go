@@ -14,6 +14,7 @@ import (
 	"runtime"
 	"time"
 
+	"tidewell.dev/homeport/internal/lab"
 	"tidewell.dev/homeport/internal/system/usage"
 )
 
@@ -49,7 +50,7 @@ func Govern(ctx context.Context, least int, resize func(processors int)) {
 				resize(Limit())
 			}
 		}
-		runtime.GOMAXPROCS(g.threads)
+		runtime.GOMAXPROCS(int(lab.Get("threads", float64(g.threads))))
 	}
 }
 

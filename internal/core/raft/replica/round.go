@@ -3,6 +3,7 @@ package replica
 import (
 	"time"
 
+	"tidewell.dev/homeport/internal/lab"
 	"tidewell.dev/homeport/internal/machine"
 )
 
@@ -27,7 +28,8 @@ const (
 )
 
 func (h *Host) roundTime() time.Duration {
-	return max(shortestRound, min(h.commitTime*3/4, machine.Gap(unitRound, 1, h.m.Spare())))
+	byCommit := time.Duration(float64(h.commitTime) * lab.Get("f", 0.75))
+	return lab.Ms("round", max(lab.Ms("least", shortestRound), min(byCommit, machine.Gap(lab.Ms("uround", unitRound), 1, h.m.Spare()))))
 }
 
 // noteCommitTime keeps a moving average, which a stall does not throw far off.
