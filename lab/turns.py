@@ -3,7 +3,7 @@
 import json, os, subprocess, sys, time
 binary, cluster, out = sys.argv[1:4]
 cut = sys.argv.index("--")
-o = dict(parts=1, tenants=40000, records=25, scale=1, slot=5, start=0, warm=1, lead=3, threads=0, load=1, watch=0, http=0, zipf=0.99)
+o = dict(parts=1, tenants=40000, records=25, scale=1, slot=5, start=0, warm=1, lead=3, threads=0, load=1, watch=0, seed=1, http=0, zipf=0.99)
 o.update({k: float(v) if "." in v else int(v) for k, v in (a.split("=") for a in sys.argv[4:cut])})
 names = sys.argv[cut + 1:]
 names = names[:1] * o["warm"] + names
@@ -14,7 +14,7 @@ for i, s in enumerate(settings):
     rates = {"writes_per_s": 25000 * scale, "reads_per_s": 300000 * scale, "tenant_zipf": o["zipf"]}
     phases += [{"name": f"settle{i}", "seconds": 1, **rates}, {"name": f"p{i}", "seconds": o["slot"] - 1, **rates}]
 os.makedirs(out, exist_ok=True)
-json.dump({"name": "turns", "tenants": o["tenants"], "records_per_tenant": o["records"], "phases": phases}, open(out + "/w.json", "w"))
+json.dump({"name": "turns", "seed": o["seed"], "tenants": o["tenants"], "records_per_tenant": o["records"], "phases": phases}, open(out + "/w.json", "w"))
 bench = [binary, "bench", "--cluster", cluster, "--workload", out + "/w.json", "--external-faults"]
 bench += ["--via", "http"] * o["http"]
 if o["load"]:
