@@ -9,6 +9,13 @@ def cpu(p): return sum(map(int, open(f"/proc/{p['pid']}/stat").read().split()[13
 try:
     hp("local", "up", "--dir", d + "/c", "--tls", "--gateways", "--memory", "2GiB", "--detach")
     c = json.load(open(d + "/c/cluster.json")); east = c["regions"]["east"]
+    if "GATEWAY_CORES" in os.environ:  # It is started again there, so that it takes them for its whole machine.
+        pid = c["gateways"]["east"]["pid"]
+        command = open(f"/proc/{pid}/cmdline").read().split("\0")[:-1]
+        os.kill(pid, 9); time.sleep(0.3)
+        gateway = subprocess.Popen(["taskset", "-c", os.environ["GATEWAY_CORES"], *command], stderr=subprocess.DEVNULL)
+        c["gateways"]["east"]["pid"] = gateway.pid
+        import atexit; atexit.register(gateway.kill)
     def ask(method, path, body):
         r = urllib.request.Request(east[0]["http"] + path, body.encode(), {"Authorization": "Bearer " + c["token"]}, method=method)
         urllib.request.urlopen(r, context=ssl._create_unverified_context()).read()
@@ -35,7 +42,7 @@ function done(s, l) io.write(string.format("RESULT %d %d %d %d\\n", s.requests, 
     for row in rows:
         verb, where, n, *settings = row.split(",")
         json.dump({"start": 0, "slot": 1, "settings": [{k: float(v) for k, v in (s.split("=") for s in settings)}]}, open(d + "/lab.json", "w"))
-        time.sleep(1.02 - time.time() % 1)
+        time.sleep(1.02 - time.time() % 1 if settings else 0.3)
         to = {"leader": east[0], "follower": east[2], "gateway": c["gateways"]["east"]}[where]
         was = cpu(to), sum(map(cpu, servers))
         perf = "PERF" in os.environ and subprocess.Popen(["perf", "record", "-qg", "-o", f"{os.environ['PERF']}-{verb}-{where}-{n}", "-p", str(to["pid"]), "--", "sleep", seconds])
