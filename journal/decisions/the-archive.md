@@ -44,3 +44,18 @@ The feed passes over the writes of a tenant that has since been deleted. Its lag
 archive would have taken that for a quiet tenant, and restored it without those writes. So an archive is given an `erased` item for each.
 
 A tenant with a lost record gets no reset. If the lag waited for it, one record would stop the whole archive, so a page names such tenants instead.
+
+## Figures, from a crowded machine
+
+The whole peak beside an archive has **not** been run. `benchmarks/archive/run` does that on 32 cores. These are from three cores that the
+six nodes shared with the archive, on a machine with a load of 100, so they show costs and not waits.
+
+| | |
+|---|---|
+| A backlog of 309,527 writes of the benchmark's orders, three runs | 3.6 to 3.9 s: 80,000 a second. A write takes 12 µs of the archive, 9 of the nodes, and 224 bytes of the folder |
+| A first copy of 400,000 records | 3.4 s, and 280 MiB of memory |
+| A second of the peak, with one merge (`BenchmarkASecondOfThePeak`, before digests) | 175 ms of one core, nearly two thirds of it Zstandard. Half is the merge |
+| A fiftieth of the peak | A lag of 1.2 s at the median, and 2.1 s at most. A tenant of 1,500 records is restored in 0.3 s |
+| Reading and checking all 4,000 tenants | 7.9 s one at a time, and 6.1 s in three ranges side by side. One run each |
+
+So the peak should take about half of one core: 0.3 to follow, and 0.1 for each of two merges.

@@ -55,3 +55,8 @@ A number for each credential would save about 8 bytes a write. It would need a t
 - A purge waited for the logs for up to half an hour, and by default five minutes. It now waits five at most, so a longer retention delays none.
   **The cost:** each deletion cuts its shard's logs short. A platform that deletes a tenant a day in every shard never has a whole day. Blanking only the
   deleted tenant's entries would mend that. It means rewriting runs of both logs alike on six replicas, and was not tried.
+
+**Not measured:** what `by` and a day of logs cost the peak. Logs that fill their share add keys to the store's index, and may make compaction copy more.
+`FOLLOW=0 benchmarks/archive/run` compares two binaries, and needs a long `ALONE` for the latter.
+
+The planted bug "let a stale place wait for its own backlog" is not caught. It survived before this work too: a place that goes stale is made anew, without the flag.

@@ -26,8 +26,14 @@ var pastMutants = []mutant{
 		" && e.Time() <= v.needsEachWriteAfter()", "", archiveTest("TestABusyTenantIsReadFromDigests")),
 	oneEdit("past: leave a quota out of a digest", inArchive+"event/digest.go",
 		"|| e.Settings != nil {\n\t\treturn false", "|| e.Settings != nil {\n\t\treturn true", archiveTest("TestABusyTenantIsReadFromDigests")),
-	oneEdit("follow: go on beside a second writer", inArchive+"follow/recorder.go",
-		"case errors.Is(err, fs.ErrExist):", "case errors.Is(err, fs.ErrInvalid):", archiveTest("TestOfTwoWritersThatBothStartedOneStops")),
+	{
+		"follow: go on beside a second writer",
+		[]edit{
+			{inArchive + "follow/recorder.go", "case errors.Is(err, fs.ErrExist):", "case errors.Is(err, fs.ErrInvalid):"},
+			{inArchive + "follow/tidy.go", "g.LastNumber() > r.number", "false"},
+		},
+		archiveTest("TestOfTwoWritersThatBothStartedOneStops"),
+	},
 	oneEdit("follow: end a generation before the next has its copy", inArchive+"folder/write.go",
 		"next.Copied != 0 && s.Through() >= next.Copied", "true", archiveTest("TestEveryMomentIsKeptThroughKillsMergesAndNewCopies")),
 }

@@ -33,7 +33,7 @@ func (r *Reader) Digest(tenant string) (lines []byte, _ error) {
 	return lines, err
 }
 
-// TenantAfter returns the first that the file has after a name, or "". With a Hole it returns the next that is known.
+// TenantAfter returns the first that the file has after a name. With a Hole it returns the next that is known.
 func (r *Reader) TenantAfter(name string) (string, error) {
 	next, err := r.nameAfter(name + digestMark)
 	return strings.TrimSuffix(next, digestMark), err

@@ -11,6 +11,7 @@ import (
 	"os"
 	"path/filepath"
 	"sort"
+	"strings"
 	"sync"
 
 	"github.com/klauspost/compress/zstd"
@@ -119,6 +120,22 @@ func (r *Reader) open() (err error) {
 	return err
 }
 
+// Fork returns a reader for another goroutine, which lasts until this one is closed.
+func (r *Reader) Fork() *Reader {
+	return &Reader{File: r.File, file: r.file, blocks: r.blocks, indexed: r.indexed}
+}
+
+// FirstOfEachBlock returns a tenant for each. It returns none if the index cannot be read, which a Read reports.
+func (r *Reader) FirstOfEachBlock() (tenants []string) {
+	if _, err := r.blockFrom(""); err != nil {
+		return nil
+	}
+	for _, b := range r.blocks {
+		tenants = append(tenants, strings.TrimSuffix(b.First, digestMark))
+	}
+	return tenants
+}
+
 // Close ends the reader.
 func (r *Reader) Close() { _ = r.file.Close() }
 
@@ -208,13 +225,16 @@ func (r *Reader) hold(place int) error {
 	return nil
 }
 
+// PastEveryTenant is what follows the last.
+const PastEveryTenant = "\xff"
+
 // nameAfter is TenantAfter, but takes a digest for a tenant.
 func (r *Reader) nameAfter(name string) (string, error) {
 	from := name + "\x00"
 	place, err := r.blockFrom(from)
 	switch {
 	case err != nil || place == len(r.blocks):
-		return "", err
+		return PastEveryTenant, err
 	case r.blocks[place].First >= from:
 		return r.blocks[place].First, nil
 	}

@@ -76,22 +76,17 @@ func copyTenants(ctx context.Context, w *Writer, readers []*Reader) (err error) 
 			if err != nil {
 				return err
 			}
-			if next[i] == "" {
-				next[i] = pastEveryTenant
-			}
 		}
 		if err := w.addDigest(tenant, readers); err != nil {
 			return err
 		}
 		tenant = slices.Min(next)
-		if tenant == pastEveryTenant {
+		if tenant == PastEveryTenant {
 			return nil
 		}
 	}
 	return ctx.Err()
 }
-
-const pastEveryTenant = "\xff"
 
 // Replace returns the chain with a merged file in the place of its parts.
 func (c Chain) Replace(parts []*File, merged *File) Chain {

@@ -239,20 +239,22 @@ func TestASpoiledFileIsNamedAndThenMended(t *testing.T) {
 	for how, spoil := range spoil {
 		for _, logsReach := range []bool{true, false} {
 			t.Run(fmt.Sprint(how, logsReach), func(t *testing.T) {
-				story(t, func(m *model) { spoilAndMend(m, spoil, logsReach) })
+				story(t, func(m *model) { spoilAndMend(m, spoil, how == "block", logsReach) })
 			})
 		}
 	}
 }
 
-func spoilAndMend(m *model, spoil func(string), logsReach bool) {
+func spoilAndMend(m *model, spoil func(string), hidesNoName, logsReach bool) {
 	m.create("acme")
 	m.create("acme.2")
+	m.create("quiet-since")
 	stop := m.follow()
 	m.put("acme", "k", "1")
 	before := time.Now()
 	time.Sleep(2100 * time.Millisecond)
 	m.put("acme", "k", "2")
+	m.put("quiet-since", "k", "1")
 	time.Sleep(time.Second)
 	spoiled := m.lastFile()
 	time.Sleep(2 * time.Second)
@@ -264,7 +266,11 @@ func spoilAndMend(m *model, spoil func(string), logsReach bool) {
 
 	m.has(before)
 	m.refuses(after, "acme", spoiled.String())
+	m.refuses(after, "quiet-since", spoiled.String())
 	m.has(after, "acme.2")
+	if got, err := m.restore(after); len(got) != 1 || !strings.Contains(fmt.Sprint(err), "any tenant that began in it") && !hidesNoName {
+		m.Errorf("a restore of all has %v: %v", got, err)
+	}
 	if !logsReach {
 		m.trim()
 	}

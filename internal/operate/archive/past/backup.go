@@ -5,10 +5,13 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"iter"
 	"maps"
+	"runtime"
 	"slices"
+	"sync"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"tidewell.dev/homeport/internal/operate/archive"
 	"tidewell.dev/homeport/internal/operate/archive/event"
@@ -28,6 +31,25 @@ type Moment struct {
 // ErrNoTenant means that a tenant which was asked for did not exist at the time.
 var ErrNoTenant = errors.New("it did not exist then")
 
+// mostWorkers bounds the memory of a backup of all tenants. Each worker takes a range of names.
+const mostWorkers = 8
+
+// backup is one call of Backup.
+type backup struct {
+	at   int64
+	last *folder.File
+	// links are those of the generation that bear on the time.
+	links    []link
+	progress func(int)
+
+	mu       sync.Mutex
+	composer *archive.Composer
+	seqs     map[string]uint64
+	// leftOut is by its text, since many tenants may meet one hole.
+	leftOut  map[string]error
+	warnings map[string]bool
+}
+
 // Backup writes the named tenants as they were at a time, or all that existed then. It calls progress after each.
 func (a *Archive) Backup(ctx context.Context, to io.Writer, at time.Time, names []string, progress func(int)) (*Moment, error) {
 	g, err := a.generationAt(at.UnixMilli())
@@ -36,117 +58,161 @@ func (a *Archive) Backup(ctx context.Context, to io.Writer, at time.Time, names 
 	}
 	defer g.close()
 	b := &backup{
-		generation: g, at: at.UnixMilli(), named: len(names) > 0, records: newRecords(),
-		moment: &Moment{Seqs: map[string]uint64{}}, noted: map[string]bool{},
+		at: at.UnixMilli(), last: g.last, links: g.links, progress: progress,
+		seqs: map[string]uint64{}, leftOut: map[string]error{}, warnings: map[string]bool{},
 	}
-	defer b.records.close()
 	// Later files have only writes that are dated after the time.
-	if past := slices.IndexFunc(g.links, func(l link) bool { return l.after >= b.at+event.ToleranceMs }); past >= 0 {
-		b.links = g.links[:past]
-	} else {
-		b.links = g.links
+	if later := slices.IndexFunc(b.links, func(l link) bool { return l.after >= b.at+event.ToleranceMs }); later >= 0 {
+		b.links = b.links[:later]
 	}
-	tenants := slices.Values(slices.Compact(slices.Sorted(slices.Values(names))))
-	if !b.named {
-		tenants = b.tenants()
-	}
-	return b.moment, archive.Compose(to, at, func(c *archive.Composer) error {
-		for tenant := range tenants {
-			if err := errors.Join(ctx.Err(), b.add(c, tenant)); err != nil {
-				return err
-			}
-			progress(len(b.moment.Seqs))
+	err = archive.Compose(to, at, func(c *archive.Composer) error {
+		b.composer = c
+		if len(names) > 0 {
+			return b.addNamed(ctx, names)
 		}
-		return b.err
+		return b.addAll(ctx)
 	})
+	moment := &Moment{Seqs: b.seqs, Warnings: slices.Sorted(maps.Keys(b.warnings))}
+	for _, text := range slices.Sorted(maps.Keys(b.leftOut)) {
+		moment.LeftOut = append(moment.LeftOut, b.leftOut[text])
+	}
+	return moment, err
 }
 
-// backup is one call of Backup.
-type backup struct {
-	*generation
-	// links are those of the generation that bear on the time.
+func (b *backup) addNamed(ctx context.Context, names []string) error {
+	w := b.newWorker()
+	defer w.records.close()
+	for _, name := range slices.Compact(slices.Sorted(slices.Values(names))) {
+		if err := errors.Join(ctx.Err(), w.add(name, ErrNoTenant)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (b *backup) addAll(ctx context.Context) error {
+	bounds := b.bounds(min(runtime.GOMAXPROCS(0), mostWorkers))
+	working, ctx := errgroup.WithContext(ctx)
+	for i := range len(bounds) - 1 {
+		w := b.newWorker()
+		working.Go(func() error {
+			defer w.records.close()
+			return w.addRange(ctx, bounds[i], bounds[i+1])
+		})
+	}
+	return working.Wait()
+}
+
+// bounds cuts all names into ranges that have about as many blocks each.
+func (b *backup) bounds(ranges int) []string {
+	var firsts []string
+	for _, l := range b.links {
+		if l.reader != nil {
+			firsts = append(firsts, l.reader.FirstOfEachBlock()...)
+		}
+	}
+	slices.Sort(firsts)
+	bounds := []string{""}
+	for i := 1; i < ranges && len(firsts) > 0; i++ {
+		bounds = append(bounds, firsts[i*len(firsts)/ranges])
+	}
+	return append(slices.Compact(bounds), folder.PastEveryTenant)
+}
+
+func (b *backup) leaveOut(why error) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.leftOut[why.Error()] = why
+}
+
+// worker works out one tenant after another, with readers of its own.
+type worker struct {
+	*backup
 	links   []link
-	at      int64
-	named   bool
 	records *records
-	moment  *Moment
-	// noted has what the moment already says of holes.
-	noted map[string]bool
-	// err has ended the list of tenants.
-	err error
 }
 
-func (b *backup) add(c *archive.Composer, name string) error {
-	t := &tenantAt{at: b.at, records: b.records}
-	if err := b.records.clear(); err != nil {
+func (b *backup) newWorker() *worker {
+	w := &worker{backup: b, links: slices.Clone(b.links), records: newRecords()}
+	for i, l := range w.links {
+		if l.reader != nil {
+			w.links[i].reader = l.reader.Fork()
+		}
+	}
+	return w
+}
+
+// addRange takes the names after one, up to and including another.
+func (w *worker) addRange(ctx context.Context, name, through string) (err error) {
+	for ctx.Err() == nil {
+		name, err = w.tenantAfter(name)
+		if err != nil || name > through || name == folder.PastEveryTenant {
+			return err
+		}
+		if err := w.add(name, nil); err != nil {
+			return err
+		}
+	}
+	return ctx.Err()
+}
+
+// tenantAfter returns the next name that the links have, or that the feed has left out.
+func (w *worker) tenantAfter(name string) (string, error) {
+	first := folder.PastEveryTenant
+	for damaged := range w.last.Damaged {
+		if damaged > name {
+			first = min(first, damaged)
+		}
+	}
+	for _, l := range w.links {
+		next, err := folder.PastEveryTenant, error(l.hole)
+		if l.reader != nil {
+			next, err = l.reader.TenantAfter(name)
+		}
+		hole, isHole := errors.AsType[*folder.Hole](err)
+		if err != nil && !isHole {
+			return "", err
+		}
+		if isHole && l.after < w.at {
+			w.leaveOut(fmt.Errorf("%w for any tenant that began in it: %w", ErrNotKept, hole))
+		}
+		first = min(first, next)
+	}
+	return first, nil
+}
+
+// add takes what is wrong with a tenant that did not exist at the time, which may be nothing.
+func (w *worker) add(name string, ifAbsent error) error {
+	t := &tenantAt{at: w.at, records: w.records}
+	if err := w.records.clear(); err != nil {
 		return err
 	}
-	if err := visit(b.links, name, t); err != nil {
+	if err := visit(w.links, name, t); err != nil {
 		return fmt.Errorf("tenant %s: %w", name, err)
 	}
-	flaw := t.verdict(name, b.last)
-	if flaw == nil && t.settings == nil && b.named {
-		flaw = ErrNoTenant
+	flaw := t.verdict(name, w.last)
+	if flaw == nil && t.settings != nil {
+		return w.compose(name, t)
+	}
+	if flaw == nil {
+		flaw = ifAbsent
 	}
 	if flaw != nil {
-		b.moment.LeftOut = append(b.moment.LeftOut, fmt.Errorf("tenant %s: %w", name, flaw))
+		w.leaveOut(fmt.Errorf("tenant %s: %w", name, flaw))
 	}
-	if flaw != nil || t.settings == nil {
-		return nil
-	}
+	return nil
+}
+
+func (w *worker) compose(name string, t *tenantAt) error {
+	w.mu.Lock()
+	defer w.mu.Unlock()
 	if t.passed != nil {
-		if warning := t.passed.Error() + "; a change of settings in it would be missed"; b.isNews(warning) {
-			b.moment.Warnings = append(b.moment.Warnings, warning)
-		}
+		w.warnings[t.passed.Error()+"; a change of settings in it would be missed"] = true
 	}
-	b.moment.Seqs[name] = t.point.Seq
-	if err := c.Tenant(t.settings, t.point); err != nil {
+	w.seqs[name] = t.point.Seq
+	w.progress(len(w.seqs))
+	if err := w.composer.Tenant(t.settings, t.point); err != nil {
 		return err
 	}
-	return b.records.each(name, c.Line)
-}
-
-func (b *backup) isNews(text string) bool {
-	known := b.noted[text]
-	b.noted[text] = true
-	return !known
-}
-
-// tenants yields every name that the links have, or that the feed has left out, in order.
-func (b *backup) tenants() iter.Seq[string] {
-	return func(yield func(string) bool) {
-		damaged := slices.Sorted(maps.Keys(b.last.Damaged))
-		for name := ""; ; {
-			var next []string
-			if i := slices.IndexFunc(damaged, func(other string) bool { return other > name }); i >= 0 {
-				next = append(next, damaged[i])
-			}
-			for _, l := range b.links {
-				if found := b.tenantAfter(l, name); found != "" {
-					next = append(next, found)
-				}
-			}
-			if len(next) == 0 || b.err != nil {
-				return
-			}
-			name = slices.Min(next)
-			if !yield(name) {
-				return
-			}
-		}
-	}
-}
-
-func (b *backup) tenantAfter(l link, name string) (next string) {
-	err := error(l.hole)
-	if l.reader != nil {
-		next, err = l.reader.TenantAfter(name)
-	}
-	switch hole, isHole := errors.AsType[*folder.Hole](err); {
-	case !isHole:
-		b.err = errors.Join(b.err, err)
-	case l.after < b.at && b.isNews(hole.File):
-		b.moment.LeftOut = append(b.moment.LeftOut, fmt.Errorf("%w for any tenant that began in it: %w", ErrNotKept, hole))
-	}
-	return next
+	return w.records.each(name, w.composer.Line)
 }
