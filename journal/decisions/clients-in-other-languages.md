@@ -27,3 +27,42 @@ The Go client's rules need two things that only gRPC had.
 - **The cluster's name.** gRPC gives it once for each connection, but HTTP libraries hide their connections. So each request names the cluster, and the answer repeats it. That also tells a node's answer from a proxy's. Nodes of 0.3.0 refuse the header, so these clients need 0.4.0.
 
 The schema's files now import each other as `homeportv1/...`, since Python names a package after that path.
+
+## The clients
+
+**HTTP, and no map of the shards.** The Go client spends most of its code on batching and on finding each shard's leader, which a process that makes a thousand calls a second cannot use. These clients
+keep to one node of each region, which forwards. A fleet that needs more uses gateways, whose URLs they take as well. The price is in a freeze: a gateway left a frozen node in 0.5 to 0.8 s, and these clients in 3 s.
+
+**One body of logic in Python.** Each call is a generator that yields requests and pauses. `Client` and `AsyncClient` only carry those out, and `ParamSpec` gives both the generator's signature. We did not generate one
+from the other, or run a loop in a thread, which breaks at a fork.
+
+**An unconfirmed answer is an error,** where Go sets a field. Nobody reads a field that is nearly always false, and an unconfirmed `not_found` would be caught as a true one.
+
+**Which region next.** The first rule sent a call to the other region after each refusal for a cut, and kept it there for three attempts. With East frozen, a write from West then took 9.0 s, though West had taken over after 4.
+A call now goes back after one silence if the other region has answered it, and stays out of a region that is avoided. The same run took 4.6 s, and 6.0 s from East. Each is one run of five clients that added to
+counters through two frozen nodes, a frozen region and a killed one. No call failed, and every counter equalled its acknowledgements.
+
+**Exact numbers.** Neither language's JSON keeps `0.10000000000000000001`, and JavaScript's loses large integers too, so a read, an edit and a write would change a document in silence.
+
+| For 2,000 order lines, in Python | Read, µs | Write, µs |
+|---|---|---|
+| `json`, which rounds | 1,183 | 2,112 |
+| simplejson, comparing each float's `repr` | 3,471 | 2,768 |
+| `json`, comparing only numerals of over 15 digits: **chosen** | 1,495 | as `json` |
+| msgspec, with the same hook | 835 | 244 |
+
+These are the best of 15 runs on a busy machine. msgspec is quickest, but refuses a document with half a surrogate pair, which Homeport stores. TypeScript looks for a long numeral with one regular expression, and
+only then parses with a reviver. Its first encoder had a replacer, and its `put` was a commit of one operation. Such a put of 2,000 lines took 1.52 times undici's time, and about the same as undici's once both were changed. We did not time the two apart.
+
+## Can the scenarios fail?
+
+`test/mutants` plants bugs only in Go. So we planted seven in both clients once, by script, and each failed a scenario for `Client`, `AsyncClient` and TypeScript: ignore the span; let either region speak for an earlier write; forget
+that an answer was lost; believe an answer in another cluster's name; ask for no second opinion; pass an unconfirmed answer; and ask about no earlier token.
+
+The scenarios' first run found [bug 1740](../bugs/1740-a-refused-write-ended-as-unknown.md) in the Go client. The generated types found a fault of their own: mypy takes `{next, into, path}` for a kind of `{next}`, and refuses it, so `next` is one form in the schema.
+
+## Left to do
+
+- `examples/ordering` still has its own client, since it must run with nothing installed.
+- Nobody who had read only the README and the tutorial has yet built a service on either client.
+- A Python consumer of the feed cannot pass a document that is nested 1,000 deep.
