@@ -151,6 +151,26 @@ def test_the_latest_write_is_read_without_a_token(cluster: LocalCluster, db: Cli
         assert db.next(tenant, "no") == n + 3
 
 
+def test_an_index_is_defined_queried_and_deleted(db: Client) -> None:
+    db.create_tenant("indexed", "east", indexes={"by-status": {"prefix": "o", "fields": ["/status", "/total"]}})
+    status = 'a&b "c"'
+    db.commit("indexed", [{"put": f"o{n}", "value": {"status": status, "total": 2**60 - n}} for n in range(4)])
+    db.wait_for_index("indexed", "by-status")
+    found = db.query("indexed", "by-status", eq=[status], start=2**60 - 2, end=2**60)
+    assert [record.key for record in found] == ["o2", "o1"]
+    page = db.query_page("indexed", "by-status", reverse=True, limit=3)
+    rest = db.query_page("indexed", "by-status", reverse=True, cursor=page.next)
+    assert [record.key for record in page.items + rest.items] == ["o0", "o1", "o2", "o3"]
+
+    db.put_index("indexed", "one-each", {"fields": ["/status"], "unique": True})
+    with pytest.raises(homeport.ConflictError, match="has failed"):
+        db.wait_for_index("indexed", "one-each")
+    db.delete_index("indexed", "one-each")
+    assert [index["name"] for index in db.indexes("indexed")] == ["by-status"]
+    with pytest.raises(homeport.NotFoundError):
+        db.wait_for_index("indexed", "one-each", timeout=1)
+
+
 def test_the_feed_goes_on_from_a_cursor(db: Client, tenant: str) -> None:
     *_, last = db.changes(tenant=tenant, follow=False)
     saved = db.put(tenant, "k", 1)

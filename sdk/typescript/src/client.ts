@@ -2,7 +2,14 @@
 
 import { randomUUID } from "node:crypto";
 import type * as api from "./api.js";
-import { HomeportError, InvalidError, UnavailableError, UnconfirmedError } from "./errors.js";
+import {
+  ConflictError,
+  HomeportError,
+  InvalidError,
+  NotFoundError,
+  UnavailableError,
+  UnconfirmedError,
+} from "./errors.js";
 import { decode, encode } from "./json.js";
 import * as o from "./options.js";
 import { bounded, checkOp, checkOptions, header, type Parameters, positive, query, segment } from "./request.js";
@@ -14,6 +21,8 @@ import { cutOff, readAfter, Tokens, withToken } from "./tokens.js";
 const pageItems = 1000;
 const feedWaitMs = 5000;
 const pollPauseMs = 250;
+// So for this long a new index may be missing from a read.
+const oldestReadMs = 3000;
 
 /** Make one for a process. It connects when it is first used. */
 export class Client {
@@ -61,7 +70,12 @@ export class Client {
   async createTenant(name: string, options: o.CreateTenantOptions): Promise<api.Tenant> {
     if (typeof options !== "object") throw new InvalidError('give the tenant\'s home, as in { home: "east" }');
     checkOptions(options, o.createTenantOptions);
-    const answer = await this.#write("PUT", tenantPath(name), { home: options.home }, options);
+    const answer = await this.#write(
+      "PUT",
+      tenantPath(name),
+      { home: options.home, indexes: options.indexes },
+      options,
+    );
     const tenant = body<api.Tenant>(answer);
     const token = answer.reply.headers["homeport-token"];
     if (token) this.#tokens.remember(name, { epoch: tenant.epoch, seq: 0, span: "", token });
@@ -171,6 +185,69 @@ export class Client {
   records<T = unknown>(tenant: string, options: o.RangeOptions = {}): AsyncGenerator<StoredRecord<T>, void> {
     checkOptions(options, o.rangeOptions);
     return this.#allPages(keyRange(tenant, options), options);
+  }
+
+  // Indexes.
+
+  /** Defines an index, and returns while it may still be building. It is safe to repeat. */
+  async putIndex(
+    tenant: string,
+    name: string,
+    definition: api.IndexDefinition,
+    options: o.CallOptions = {},
+  ): Promise<api.Index> {
+    checkOptions(options, o.callOptions);
+    return body(await this.#write("PUT", indexPath(tenant, name), definition, options));
+  }
+
+  /** Removes an index, whether or not it exists. */
+  async deleteIndex(tenant: string, name: string, options: o.CallOptions = {}): Promise<void> {
+    checkOptions(options, o.callOptions);
+    await this.#write("DELETE", indexPath(tenant, name), {}, options);
+  }
+
+  /** Returns a tenant's indexes, with the state of each. */
+  async indexes(tenant: string, options: o.ReadOptions = {}): Promise<api.Index[]> {
+    return (await this.tenant(tenant, options)).indexes ?? [];
+  }
+
+  /** Returns once an index is ready. Throws ConflictError if it has failed, or is still building at the deadline. */
+  async waitForIndex(tenant: string, name: string, options: o.CallOptions = {}): Promise<api.Index> {
+    checkOptions(options, o.callOptions);
+    const began = performance.now();
+    const deadline = began + this.#timeout(options);
+    for (;;) {
+      const timeoutMs = Math.max(deadline - performance.now(), pollPauseMs);
+      const index = (await this.indexes(tenant, { ...options, timeoutMs })).find((found) => found.name === name);
+      const now = performance.now();
+      if (index?.state === "ready") return index;
+      if (index?.state === "failed")
+        throw new ConflictError(`the index ${name} has failed: ${index.detail}; see ${index.keys}`);
+      if (!index && now > Math.min(deadline, began + oldestReadMs))
+        throw new NotFoundError(`there is no index ${name}`);
+      if (now > deadline) throw new ConflictError(`the index ${name} is still building`);
+      await pause(Math.min(10 + (now - began) / 5, pollPauseMs), options.signal);
+    }
+  }
+
+  /** Yields records in the order of an index. Without `snapshot`, one that changes may come twice, or not at all. */
+  query<T = unknown>(
+    tenant: string,
+    index: string,
+    options: o.QueryOptions = {},
+  ): AsyncGenerator<StoredRecord<T>, void> {
+    checkOptions(options, o.queryOptions);
+    return this.#allPages(indexRange(tenant, index, options), options);
+  }
+
+  /** Returns one page of a query. Pass the same options with each cursor. */
+  async queryPage<T = unknown>(
+    tenant: string,
+    index: string,
+    options: o.QueryOptions & o.PageOptions = {},
+  ): Promise<Page<T>> {
+    checkOptions(options, [...o.queryOptions, ...o.pageOptions]);
+    return this.#onePage(indexRange(tenant, index, options), options);
   }
 
   // The ledger.
@@ -354,6 +431,18 @@ interface Listing {
 
 function keyRange(tenant: string, { prefix, start, end }: o.RangeOptions): Listing {
   return { tenant, path: `${tenantPath(tenant)}/records`, bounds: { prefix, start, end } };
+}
+
+function indexRange(tenant: string, index: string, { eq, start, end }: o.QueryOptions): Listing {
+  // JSON would make it null, and so find other records.
+  if (eq?.includes(undefined)) throw new InvalidError("a value of eq is undefined");
+  const json = (value: unknown) => (value == null ? undefined : encode(value));
+  const bounds = { eq: json(eq), start: json(start), end: json(end) };
+  return { tenant, path: `${indexPath(tenant, index)}/records`, bounds };
+}
+
+function indexPath(tenant: string, name: string): string {
+  return `${tenantPath(tenant)}/indexes/${segment("an index's name", name)}`;
 }
 
 function tenantPath(name: string): string {

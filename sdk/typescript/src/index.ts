@@ -24,6 +24,7 @@ export type {
   KeyedOptions,
   ListOptions,
   PageOptions,
+  QueryOptions,
   RangeOptions,
   ReadOptions,
   RecordOptions,

@@ -1,5 +1,7 @@
 // The options of the client's methods, and their names, by which a misspelt one is refused.
 
+import type * as api from "./api.js";
+
 export type Region = "east" | "west";
 
 export interface CallOptions {
@@ -44,6 +46,16 @@ export interface RangeOptions extends ListOptions {
 }
 export const rangeOptions = [...listOptions, "prefix", "start", "end"];
 
+export interface QueryOptions extends ListOptions {
+  /** The values of the index's first fields. */
+  eq?: readonly unknown[] | undefined;
+  /** Only this value of the next field, and greater ones. Null is no bound. */
+  start?: unknown;
+  /** Only values less than this. */
+  end?: unknown;
+}
+export const queryOptions = [...listOptions, "eq", "start", "end"];
+
 export interface PageOptions {
   /** The most records in the page: 100 by default, and up to 1,000. */
   limit?: number | undefined;
@@ -65,8 +77,9 @@ const keyedOptions = [...callOptions, "idempotencyKey"];
 
 export interface CreateTenantOptions extends KeyedOptions {
   home: Region;
+  indexes?: Record<string, api.IndexDefinition> | undefined;
 }
-export const createTenantOptions = [...keyedOptions, "home"];
+export const createTenantOptions = [...keyedOptions, "home", "indexes"];
 
 export interface WriteOptions extends KeyedOptions {
   /** `safe` answers only once no automatic failover can strand the write, and `both` once both regions have it. */

@@ -178,6 +178,27 @@ test("the latest write is read without a token", async () => {
   }
 });
 
+test("an index is defined, queried and deleted", async () => {
+  const indexes = { "by-status": { prefix: "o", fields: ["/status", "/total"] } };
+  await db.createTenant("indexed", { home: "east", indexes });
+  const status = 'a&b "c"';
+  const ops = [0n, 1n, 2n, 3n].map((n) => ({ put: `o${n}`, value: { status, total: 2n ** 60n - n } }));
+  await db.commit("indexed", ops);
+  await db.waitForIndex("indexed", "by-status");
+  const found = db.query("indexed", "by-status", { eq: [status], start: 2n ** 60n - 2n, end: 2n ** 60n });
+  assert.deepEqual(await keysOf(found), ["o2", "o1"]);
+  const page = await db.queryPage("indexed", "by-status", { reverse: true, limit: 3 });
+  const rest = await db.queryPage("indexed", "by-status", { reverse: true, cursor: page.next ?? "" });
+  assert.equal([...page.items, ...rest.items].map((record) => record.key).join(), "o0,o1,o2,o3");
+  await assert.rejects(db.queryPage("indexed", "by-status", { eq: [undefined] }), InvalidError);
+
+  await db.putIndex("indexed", "one-each", { fields: ["/status"], unique: true });
+  await assert.rejects(db.waitForIndex("indexed", "one-each"), /has failed/);
+  await db.deleteIndex("indexed", "one-each");
+  assert.equal((await db.indexes("indexed")).map((index) => index.name).join(), "by-status");
+  await assert.rejects(db.waitForIndex("indexed", "one-each", { timeoutMs: 1000 }), homeport.NotFoundError);
+});
+
 test("the feed goes on from a cursor, until it is aborted", async () => {
   const tenant = await newTenant();
   const cursor = (await all(db.changes({ tenant, follow: false }))).at(-1)?.next;

@@ -11,6 +11,7 @@ from ._options import (
     CallOptions,
     GetOptions,
     KeyedOptions,
+    QueryOptions,
     RangeOptions,
     ReadOptions,
     RecordOptions,
@@ -25,11 +26,12 @@ from ._request import bounded, header, query, segment
 from ._results import Page, Record, Saved
 from ._routing import PASSING, Answer, Cluster, Request
 from ._tokens import Tokens, Write, read_after, with_token
-from .errors import HomeportError, InvalidError, UnavailableError, UnconfirmedError
+from .errors import ConflictError, HomeportError, InvalidError, NotFoundError, UnavailableError, UnconfirmedError
 
 _PAGE_ITEMS = 1000
 _FEED_WAIT = 5  # seconds
 _POLL_PAUSE = 0.25
+_OLDEST_READ = 3.0  # so for this long a new index may be missing from one
 
 Options = Mapping[str, Any]
 
@@ -39,7 +41,7 @@ class _Listing(NamedTuple):
 
     tenant: str
     path: str
-    bounds: dict[str, str | None]
+    bounds: Mapping[str, str | None]
 
 
 class Calls:
@@ -53,10 +55,18 @@ class Calls:
 
     # Tenants.
 
-    def create_tenant(self, name: str, home: Region, **options: Unpack[KeyedOptions]) -> Plan[api.Tenant]:
+    def create_tenant(
+        self,
+        name: str,
+        home: Region,
+        *,
+        indexes: Mapping[str, api.IndexDefinition] | None = None,
+        **options: Unpack[KeyedOptions],
+    ) -> Plan[api.Tenant]:
         """Create a tenant, and return once it can be written. It is safe to repeat."""
         check(options, KeyedOptions)
-        answer = yield from self._write("PUT", _tenant_path(name), {"home": home}, options)
+        body = {"home": home, "indexes": dict(indexes)} if indexes else {"home": home}
+        answer = yield from self._write("PUT", _tenant_path(name), body, options)
         tenant: api.Tenant = self._body(answer)
         if token := answer.reply.headers.get("homeport-token"):
             self.tokens.remember(name, Write(tenant["epoch"], 0, "", token))
@@ -154,6 +164,58 @@ class Calls:
         """Yield records in key order. Each page shows no less than the one before; with `snapshot`, just the same."""
         check(options, RangeOptions)
         return self._all_pages(_key_range(tenant, options), options)
+
+    # Indexes.
+
+    def put_index(
+        self, tenant: str, name: str, definition: api.IndexDefinition, **options: Unpack[CallOptions]
+    ) -> Plan[api.Index]:
+        """Define an index, and return while it may still be building. It is safe to repeat."""
+        check(options, CallOptions)
+        return cast(
+            api.Index, self._body((yield from self._write("PUT", _index_path(tenant, name), definition, options)))
+        )
+
+    def delete_index(self, tenant: str, name: str, **options: Unpack[CallOptions]) -> Plan[None]:
+        """Remove an index, whether or not it exists."""
+        check(options, CallOptions)
+        yield from self._write("DELETE", _index_path(tenant, name), {}, options)
+
+    def indexes(self, tenant: str, **options: Unpack[ReadOptions]) -> Plan[list[api.Index]]:
+        """Return a tenant's indexes, with the state of each."""
+        return (yield from self.tenant(tenant, **options)).get("indexes", [])
+
+    def wait_for_index(self, tenant: str, name: str, **options: Unpack[CallOptions]) -> Plan[api.Index]:
+        """Return once an index is ready. Raise ConflictError if it has failed, or is still building at the deadline."""
+        check(options, CallOptions)
+        began = time.monotonic()
+        deadline = began + self._timeout(options)
+        while True:
+            found = yield from self.indexes(tenant, timeout=max(deadline - time.monotonic(), _POLL_PAUSE))
+            index = next((index for index in found if index["name"] == name), None)
+            now = time.monotonic()
+            if index is None:
+                if now > min(deadline, began + _OLDEST_READ):
+                    raise NotFoundError(f"there is no index {name!r}")
+            elif index["state"] == "ready":
+                return index
+            elif index["state"] == "failed":
+                raise ConflictError(f"the index {name!r} has failed: {index.get('detail')}; see {index.get('keys')}")
+            elif now > deadline:
+                raise ConflictError(f"the index {name!r} is still building")
+            yield Pause(min(0.01 + (now - began) / 5, _POLL_PAUSE))
+
+    def query(self, tenant: str, index: str, **options: Unpack[QueryOptions]) -> Stream[Record]:
+        """Yield records in the order of an index. Without `snapshot`, one that changes may come twice or never."""
+        check(options, QueryOptions)
+        return self._all_pages(_index_range(tenant, index, options), options)
+
+    def query_page(
+        self, tenant: str, index: str, *, limit: int = 100, cursor: str | None = None, **options: Unpack[QueryOptions]
+    ) -> Plan[Page]:
+        """Return one page of a query. Pass the same options with each cursor."""
+        check(options, QueryOptions)
+        return self._one_page(_index_range(tenant, index, options), limit, cursor, options)
 
     # The ledger.
 
@@ -367,6 +429,16 @@ def _record_path(tenant: str, key: str) -> str:
 def _key_range(tenant: str, options: Options) -> _Listing:
     bounds = {name: options.get(name) for name in ("prefix", "start", "end")}
     return _Listing(tenant, _tenant_path(tenant) + "/records", bounds)
+
+
+def _index_path(tenant: str, name: str) -> str:
+    return _tenant_path(tenant) + "/indexes/" + segment("an index's name", name)
+
+
+def _index_range(tenant: str, index: str, options: Options) -> _Listing:
+    given = [name for name in ("eq", "start", "end") if options.get(name) is not None]
+    bounds = {name: _json.encode(options[name]).decode() for name in given}
+    return _Listing(tenant, _index_path(tenant, index) + "/records", bounds)
 
 
 def _record(item: api.Record, token: str, answer: Answer) -> Record:

@@ -42,6 +42,15 @@ class RangeOptions(ListOptions, total=False):
     """Only keys less than this."""
 
 
+class QueryOptions(ListOptions, total=False):
+    eq: list[Any] | tuple[Any, ...] | None
+    """The values of the index's first fields."""
+    start: Any
+    """Only this value of the next field, and greater ones. None is no bound."""
+    end: Any
+    """Only values less than this."""
+
+
 class KeyedOptions(CallOptions, total=False):
     idempotency_key: str | None
     """Makes the write once, even if another call repeats it. By default each call draws its own."""
