@@ -180,7 +180,8 @@ export interface components {
             keys?: string[];
             name: string;
             prefix: string;
-            state: string;
+            /** @enum {string} */
+            state: "building" | "ready" | "failed";
             unique: boolean;
         };
         IndexDefinition: {

@@ -150,6 +150,7 @@ func messageSchema(schemas huma.Registry, message protoreflect.MessageDescriptor
 // choices are the values of the strings by which a program tells one kind of item from another.
 var choices = map[protoreflect.FullName][]any{
 	"homeport.v1.Change.kind":        {pb.ChangeReset, pb.ChangeRecords, pb.ChangeWrite, pb.ChangeDeleted},
+	"homeport.v1.Index.state":        {pb.IndexBuilding, pb.IndexReady, pb.IndexFailed},
 	"homeport.v1.StrandedWrite.kind": {pb.KindWrite, pb.KindCreation},
 }
 

@@ -131,7 +131,7 @@ class Index(TypedDict):
     keys: NotRequired[list[str]]
     name: str
     prefix: str
-    state: str
+    state: Literal["building", "ready", "failed"]
     unique: bool
 
 
