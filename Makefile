@@ -116,7 +116,7 @@ prebuilt:
 	go build -trimpath -o /dev/null ./cmd/homeport
 
 ## The Python and TypeScript clients. Their tools install themselves under bin/sdk and sdk/typescript.
-.PHONY: sdk-types sdk-format sdk-lint sdk-packages sdk-bench
+.PHONY: sdk-types sdk-fresh-types sdk-format sdk-lint sdk-packages sdk-bench
 
 VENV := $(CURDIR)/bin/sdk/venv
 NODE_TOOLS := sdk/typescript/node_modules/.package-lock.json
@@ -130,25 +130,23 @@ $(NODE_TOOLS): sdk/typescript/package-lock.json
 	cd sdk/typescript && npm ci --ignore-scripts --no-audit --no-fund
 
 # Regenerates both clients' types from the OpenAPI document.
-sdk-types: OUTPUT := $(CURDIR)
-sdk-types: $(VENV)/installed $(NODE_TOOLS)
+sdk-types: sdk-fresh-types
+	cp bin/sdk/api.py sdk/python/src/homeport/
+	cp bin/sdk/api.ts sdk/typescript/src/
+
+sdk-fresh-types: $(VENV)/installed $(NODE_TOOLS)
 	go run ./sdk/openapi > bin/sdk/openapi.json
-	mkdir -p $(OUTPUT)/sdk/python/src/homeport $(OUTPUT)/sdk/typescript/src
 	cd sdk/python && PATH="$(VENV)/bin:$$PATH" datamodel-codegen --input ../../bin/sdk/openapi.json > ../../bin/sdk/api.py
 	node sdk/typescript/scripts/generate.js bin/sdk/openapi.json > bin/sdk/api.ts
-	mv bin/sdk/api.py $(OUTPUT)/sdk/python/src/homeport/
-	mv bin/sdk/api.ts $(OUTPUT)/sdk/typescript/src/
 
 sdk-format: $(VENV)/installed $(NODE_TOOLS)
 	cd sdk/python && $(VENV)/bin/ruff check --quiet --fix-only && $(VENV)/bin/ruff format --quiet
 	cd sdk/typescript && npx biome check --write
 
 # Also fails if `make sdk-types` would change a file. TypeScript's tests are type-checked as its package is built.
-sdk-lint: sdk-packages
-	@fresh=$$(mktemp -d) && trap 'rm -rf "$$fresh"' EXIT && \
-	$(MAKE) --silent sdk-types OUTPUT="$$fresh" && \
-	for file in sdk/python/src/homeport/api.py sdk/typescript/src/api.ts; do \
-		cmp -s "$$fresh/$$file" "$$file" || { echo "$$file is out of date: run make sdk-types"; exit 1; }; \
+sdk-lint: sdk-packages sdk-fresh-types
+	@for file in sdk/python/src/homeport/api.py sdk/typescript/src/api.ts; do \
+		cmp -s "bin/sdk/$${file##*/}" "$$file" || { echo "$$file is out of date: run make sdk-types"; exit 1; }; \
 	done
 	cd sdk/python && $(VENV)/bin/ruff check --quiet && $(VENV)/bin/ruff format --quiet --diff && $(VENV)/bin/mypy
 	cd sdk/typescript && npm run --silent lint

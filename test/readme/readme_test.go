@@ -26,7 +26,8 @@ func fresh(t *testing.T) checkout {
 	for _, folder := range []string{"client", "cmd", "internal", "proto", "scripts", "test/history", "benchmarks/workloads"} {
 		c.must(os.CopyFS(filepath.Join(c.dir, folder), os.DirFS(filepath.Join(root, folder))))
 	}
-	for _, name := range []string{"Makefile", "go.mod", "go.sum"} {
+	for _, name := range []string{"Makefile", "go.mod", "go.sum", "sdk/python/requirements-dev.txt", "sdk/typescript/package-lock.json"} {
+		c.must(os.MkdirAll(filepath.Dir(filepath.Join(c.dir, name)), 0o755))
 		c.must(os.WriteFile(filepath.Join(c.dir, name), []byte(read(t, name)), 0o644))
 	}
 	c.must(os.Symlink(harness.Dir(t), filepath.Join(c.dir, ".homeport")))
