@@ -94,6 +94,7 @@ type cluster struct {
 	tokens   tokens
 	budget   retryBudget
 	waiting  waitingRooms
+	paused   pausedCalls
 	loan     *loan
 	identity *identity
 

@@ -92,7 +92,7 @@ func (k *call) refused(refusal *pb.Error) {
 		k.fail(refusal)
 		return
 	}
-	time.AfterFunc(pause, k.dispatch)
+	k.dispatchAfter(pause)
 }
 
 // mayAppeal reports whether the other region has refused the call's token, and the local one can be asked instead. A credential
@@ -168,7 +168,7 @@ func jitter(d time.Duration) time.Duration { return d/2 + rand.N(d) }
 // unsent takes back a call that a node never sent. Even a call that is made only once may go on.
 func (k *call) unsent(refusal *pb.Error) {
 	if k.once && refusal.Code == pb.Code_CODE_UNAVAILABLE && time.Now().Before(k.expiry) {
-		time.AfterFunc(shortestPause, k.dispatch)
+		k.dispatchAfter(shortestPause)
 		return
 	}
 	k.refused(refusal)
