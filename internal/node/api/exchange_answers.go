@@ -12,8 +12,8 @@ import (
 
 // When answers leave a stream. Those that a batch has at once, such as local reads, leave together as soon as it
 // is done: one packet in, one packet out. Those to the writes of one round of Raft leave together when the last has
-// been given. The rest, such as reads that waited for a token, ride with the next such packet, or leave once the gap
-// that the node asks of its readers has passed since the last, or sendGap if that is longer.
+// been given. The rest, such as reads that waited for a token, ride with the next such packet, or leave when sendGap
+// has passed since the last.
 const (
 	sendGap = time.Millisecond
 	// A message takes no further answer once it has this much, well under gRPC's usual limit.
@@ -248,7 +248,7 @@ func (e *exchange) timeout() time.Duration {
 	case e.working > 0:
 		return sendGap
 	}
-	return max(sendGap, e.server.readers.asked()) - e.server.now().Sub(e.lastSent)
+	return sendGap - e.server.now().Sub(e.lastSent)
 }
 
 // sendMessage sends the head of the queue. It returns an error once the stream has nothing more to do.
