@@ -129,7 +129,8 @@ sketch that we began from, and *the peak* is [benchmarks/workloads/peak.json](..
 
 - [HTTP without re-encoding](decisions/http-without-re-encoding.md): one path for HTTP and gRPC, and documents byte for byte
 - [One turn for a get over HTTP](decisions/one-turn-for-a-get.md): nearly three times the gets, with the same slots and the same order
-- [Gaps follow the machine](decisions/gaps-follow-the-machine.md): where a small machine's two cores go, and half the packets
+- [Gaps follow the machine](decisions/gaps-follow-the-machine.md): where a small machine's two cores go, and half the packets (*partly superseded*)
+- [One rule for gaps](decisions/one-rule-for-gaps.md): gaps and rounds from the cores that are to spare, for 1, 8 and 200 clients, and what plain HTTP gained
 - [Cheaper reads](decisions/cheaper-reads.md): a third of the allocations, and why a get still misses its target
 - [Reads from one table, where they arrive](decisions/reads-from-one-table.md): every check on a read, and what makes one cheap
 - [Checking JSON, and importing it](decisions/checking-json.md): why the validator is ours, and what made imports and restores quicker
@@ -746,6 +747,8 @@ what that cost, which test shows it and who found it.
 - [1313. A node that nobody could dial held up repairs](bugs/1313-an-undialable-node-held-up-repairs.md)
 - [1314. One follower's slow disk slowed reads with a token](bugs/1314-one-slow-disk-slowed-reads.md)
 - [1661. A backlog stalled the Go client, and `make compare` did not end](bugs/1661-a-backlog-stalled-the-client.md)
+- [1662. A silent region stalled the Go client](bugs/1662-a-silent-region-stalled-the-client.md)
+- [1331. Two goroutines read slower than one](bugs/1331-two-goroutines-read-slower-than-one.md)
 - [1330. No build with Go 1.27](bugs/1330-no-build-with-go-1-27.md)
 - [1332. The example shop hung on a new item after a takeover](bugs/1332-the-shop-hung-on-a-new-item-after-a-takeover.md)
 - [1333. Generated types refused a commit's condition](bugs/1333-generated-types-refused-a-condition.md)

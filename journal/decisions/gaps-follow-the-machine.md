@@ -2,6 +2,8 @@
 
 2027-01-08
 
+> Partly superseded by [One rule for gaps](one-rule-for-gaps.md): the client sent two batches in each of these gaps.
+
 **The problem.** On two-core machines [the peak was not held](../findings/the-peak-on-small-machines.md), though a process used only one of its cores.
 
 **How it was measured.** One cell a region on such machines held 15 million orders, and got the traffic of the busiest of four: 1.3 quarters of the peak, a quarter of that for one tenant, from eight processes.
