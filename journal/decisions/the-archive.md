@@ -32,7 +32,7 @@ That gave one rule for a kill and for damage: go on from the last sound file, an
 if the logs reach that far. Otherwise one bad block of a merged file would cost every tenant the hours after it.
 
 **A miss.** A lost file should cost only the times that it covers. Writes build on each other, so it costs the tenants that were written in it until
-the next copy, and quiet ones too, of which nothing shows that they were not. Only a second copy of each file would do better.
+the next copy, and quiet ones until their next write or copy shows that they were not. Only a second copy of each file would do better.
 
 ## A time
 

@@ -16,6 +16,8 @@ var pastMutants = []mutant{
 		" && e.FirstSeq() == t.point.Seq+1", "", spoiledFile),
 	oneEdit("past: take a hole at a tenant's end for quiet", inArchive+"past/tenant.go",
 		"flaw := cmp.Or(t.broken, t.doubt)", "flaw := t.broken", spoiledFile),
+	oneEdit("past: take any later copy for proof that a hole had no write", inArchive+"past/tenant.go",
+		" && settings.Token == t.point.Token", "", archiveTest("TestAMissingFileSparesATenantWhoseNextWriteOrCopyComesMuchLater")),
 	oneEdit("past: restore a tenant that the feed leaves out", inArchive+"past/tenant.go",
 		"damaged && (", "damaged && false && (", archiveTest("TestATenantWithADamagedRecordHoldsUpNoOther")),
 	oneEdit("past: believe a date in the future", inArchive+"event/event.go",

@@ -290,6 +290,31 @@ func spoilAndMend(m *model, spoil func(string), hidesNoName, logsReach bool) {
 	}
 }
 
+func TestAMissingFileSparesATenantWhoseNextWriteOrCopyComesMuchLater(t *testing.T) {
+	story(t, func(m *model) {
+		m.keep = 7 * 40 * time.Second
+		for _, name := range []string{"hit", "idle", "slow"} {
+			m.create(name)
+		}
+		stop := m.follow()
+		time.Sleep(100 * time.Millisecond)
+		m.put("hit", "k", "1")
+		time.Sleep(time.Second)
+		missing := m.lastFile()
+		time.Sleep(2 * time.Second)
+		after := time.Now()
+		time.Sleep(15 * time.Second)
+		m.put("slow", "k", "1")
+		time.Sleep(5 * time.Second)
+		stop()
+		time.Sleep(20 * time.Second)
+		m.follow()()
+		os.Remove(m.path(missing))
+		m.has(after, "idle", "slow")
+		m.refuses(after, "hit", missing.String())
+	})
+}
+
 func TestAFileThatIsSpoiledUnderARunningFollowerIsMended(t *testing.T) {
 	for how, spoil := range spoil {
 		t.Run(how, func(t *testing.T) {

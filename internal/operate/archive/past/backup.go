@@ -38,8 +38,11 @@ const mostWorkers = 8
 type backup struct {
 	at   int64
 	last *folder.File
-	// links are those of the generation that bear on the time.
-	links    []link
+	// links are the generation's. Only the first bearing ones can have events up to the time.
+	links   []link
+	bearing int
+	// next opens the following generation, which only a hole calls for.
+	next     func() *generation
 	progress func(int)
 
 	mu       sync.Mutex
@@ -57,13 +60,18 @@ func (a *Archive) Backup(ctx context.Context, to io.Writer, at time.Time, names 
 		return nil, err
 	}
 	defer g.close()
+	next := &generation{}
+	defer func() { next.close() }()
 	b := &backup{
-		at: at.UnixMilli(), last: g.last, links: g.links, progress: progress,
+		at: at.UnixMilli(), last: g.last, links: g.links, bearing: len(g.links), progress: progress,
 		seqs: map[string]uint64{}, leftOut: map[string]error{}, warnings: map[string]bool{},
 	}
-	// Later files have only writes that are dated after the time.
-	if later := slices.IndexFunc(b.links, func(l link) bool { return l.after >= b.at+event.ToleranceMs }); later >= 0 {
-		b.links = b.links[:later]
+	b.next = sync.OnceValue(func() *generation {
+		next = a.after(g)
+		return next
+	})
+	if later := slices.IndexFunc(g.links, func(l link) bool { return l.after >= b.at+event.ToleranceMs }); later >= 0 {
+		b.bearing = later
 	}
 	err = archive.Compose(to, at, func(c *archive.Composer) error {
 		b.composer = c
@@ -106,7 +114,7 @@ func (b *backup) addAll(ctx context.Context) error {
 // bounds cuts all names into ranges that have about as many blocks each.
 func (b *backup) bounds(ranges int) []string {
 	var firsts []string
-	for _, l := range b.links {
+	for _, l := range b.links[:b.bearing] {
 		if l.reader != nil {
 			firsts = append(firsts, l.reader.FirstOfEachBlock()...)
 		}
@@ -128,18 +136,26 @@ func (b *backup) leaveOut(why error) {
 // worker works out one tenant after another, with readers of its own.
 type worker struct {
 	*backup
-	links   []link
-	records *records
+	links []link
+	// witnesses returns the links that come after those which bear on the time.
+	witnesses func() []link
+	records   *records
 }
 
 func (b *backup) newWorker() *worker {
-	w := &worker{backup: b, links: slices.Clone(b.links), records: newRecords()}
-	for i, l := range w.links {
+	w := &worker{backup: b, links: fork(b.links[:b.bearing]), records: newRecords()}
+	w.witnesses = sync.OnceValue(func() []link { return fork(slices.Concat(b.links[b.bearing:], b.next().links)) })
+	return w
+}
+
+func fork(links []link) []link {
+	links = slices.Clone(links)
+	for i, l := range links {
 		if l.reader != nil {
-			w.links[i].reader = l.reader.Fork()
+			links[i].reader = l.reader.Fork()
 		}
 	}
-	return w
+	return links
 }
 
 // addRange takes the names after one, up to and including another.
@@ -187,7 +203,11 @@ func (w *worker) add(name string, ifAbsent error) error {
 	if err := w.records.clear(); err != nil {
 		return err
 	}
-	if err := visit(w.links, name, t); err != nil {
+	err := visit(w.links, name, t)
+	if err == nil && t.doubt != nil && t.broken == nil && !t.ended {
+		err = visit(w.witnesses(), name, witness{t})
+	}
+	if err != nil {
 		return fmt.Errorf("tenant %s: %w", name, err)
 	}
 	flaw := t.verdict(name, w.last)

@@ -167,6 +167,17 @@ func (a *Archive) open(i int) (*generation, error) {
 	return g, nil
 }
 
+// after opens the generation that follows one. It is only a witness, so it is empty if it cannot be opened.
+func (a *Archive) after(g *generation) *generation {
+	i := slices.IndexFunc(a.generations, func(names folder.Generation) bool { return names.ID() > g.last.Name.Generation })
+	if i >= 0 {
+		if next, err := a.open(i); err == nil {
+			return next
+		}
+	}
+	return &generation{}
+}
+
 func (g *generation) close() {
 	for _, l := range g.links {
 		if l.reader != nil {

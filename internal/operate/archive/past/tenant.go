@@ -3,6 +3,7 @@ package past
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"slices"
 
 	"tidewell.dev/homeport/internal/operate/archive/event"
@@ -70,10 +71,8 @@ func (t *tenantAt) event(e *event.Event) error {
 }
 
 func (t *tenantAt) write(e *event.Event) error {
-	// After a hole, the same seq in another epoch could be that of another tenant of the name.
-	follows := t.settings != nil && e.FirstSeq() == t.point.Seq+1 && (t.doubt == nil || e.Epoch == t.point.Epoch)
-	if follows {
-		t.passed, t.doubt = cmp.Or(t.doubt, t.passed), nil
+	if t.isNext(e) {
+		t.endDoubt()
 	} else {
 		t.broken = cmp.Or(t.broken, t.doubt, fmt.Errorf("it lacks writes before seq %d", e.FirstSeq()))
 	}
@@ -93,6 +92,18 @@ func (t *tenantAt) write(e *event.Event) error {
 	return err
 }
 
+// isNext takes a write. After a hole, the same seq in another epoch could be that of another tenant of the name.
+func (t *tenantAt) isNext(e *event.Event) bool {
+	return t.settings != nil && e.FirstSeq() == t.point.Seq+1 && (t.doubt == nil || e.Epoch == t.point.Epoch)
+}
+
+// isCopied reports whether a reset's tenant has had no write since the last that was applied.
+func (t *tenantAt) isCopied(settings *pb.Tenant) bool {
+	return settings != nil && t.settings != nil && settings.Token == t.point.Token
+}
+
+func (t *tenantAt) endDoubt() { t.passed, t.doubt = cmp.Or(t.doubt, t.passed), nil }
+
 // renew takes a reset or a deletion. One without a date stands for whatever happened while the feed could not follow.
 func (t *tenantAt) renew(e *event.Event) (err error) {
 	var settings *pb.Tenant
@@ -108,10 +119,10 @@ func (t *tenantAt) renew(e *event.Event) (err error) {
 		return t.records.clear()
 	}
 	switch {
-	case settings != nil && settings.Token == t.point.Token: // It has had no write since.
-		t.doubt = nil
+	case t.isCopied(settings):
+		t.endDoubt()
 	case e.UnixMs == 0 && e.WholeUntilMs < t.at:
-		t.broken = cmp.Or(t.broken, gap(e.WholeUntilMs, "until "+Spell(e.Time())))
+		t.broken = cmp.Or(t.broken, t.doubt, gap(e.WholeUntilMs, "until "+Spell(e.Time())))
 	}
 	return t.end()
 }
@@ -168,3 +179,28 @@ func (t *tenantAt) verdict(name string, last *folder.File) error {
 	}
 	return nil
 }
+
+// witness is the visitor for what comes long after the time. The tenant's next write or copy, however late, may show
+// that a hole had none of its writes.
+type witness struct{ t *tenantAt }
+
+func (w witness) event(e *event.Event) error {
+	switch e.Kind {
+	case pb.ChangeWrite, pb.ChangeErased:
+		if w.t.isNext(e) && e.Time() > w.t.at {
+			w.t.endDoubt()
+		}
+	case pb.ChangeReset:
+		if settings, err := e.ParseSettings(); err == nil && w.t.isCopied(settings) {
+			w.t.endDoubt()
+		}
+	case pb.ChangeDeleted:
+	default:
+		return nil
+	}
+	return errEnough
+}
+
+func (witness) record(event.Record) error      { return nil }
+func (witness) hole(*folder.Hole, int64) error { return nil }
+func (witness) needsEachWriteAfter() int64     { return math.MinInt64 }
