@@ -250,3 +250,19 @@ func TestASlowLeaderGivesWayBeforeTheUpgradeAndIsNamedAfterIt(t *testing.T) {
 	shop(c, 10*time.Second, asAClient(c))
 	Equal(c, "the sick node", named(c, alarm.NodeSick), sick.Name)
 }
+
+func TestASickNodeIsNamedThoughItsShardsRest(t *testing.T) {
+	for name, role := range map[string]string{"processor": "leader", "memory": "follower"} {
+		t.Run(name, func(t *testing.T) {
+			c := NewCluster(t, WithOneLog, func(c *core.Config) { c.ActsLarge = true })
+			sick, follower, _ := c.WithAFollower()
+			if role == "follower" {
+				sick = follower
+			}
+			shop(c, 5*time.Second, asAClient(c))
+			sicknesses[name](c, sick)
+			shop(c, 15*time.Second, asAClient(c))
+			Equal(c, "the sick node", named(c, alarm.NodeSick), sick.Name)
+		})
+	}
+}

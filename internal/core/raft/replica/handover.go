@@ -65,6 +65,9 @@ func (p *peer) hearHandicaps(list []*replicapb.Handicap) {
 	clear(p.handicaps)
 	for _, h := range list {
 		p.handicaps[GroupID(h.Group)] = h
+		if g := p.host.groups[GroupID(h.Group)]; g != nil && h.Lagging {
+			g.stir() // It measures its lag by this replica's standings.
+		}
 	}
 }
 
@@ -171,6 +174,7 @@ func (el *elector) callOffHandOver() {
 
 func (el *elector) beginHandOver(to *peer) {
 	el.lead.successor = to
+	to.promptUntil = max(to.promptUntil, el.host.m.Now().Add(lumpTime)) // Writes wait until it has the whole log.
 	el.lead.handOverBy = el.host.now + handOverTime
 	el.lead.invited = false
 	el.wake()

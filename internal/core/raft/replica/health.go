@@ -20,7 +20,7 @@ func (h *Host) Health() health.Verdict { return h.judge.Verdict() }
 func (h *Host) Judge() *health.Judge { return &h.judge }
 
 // watchHealth runs once a tick.
-func (h *Host) watchHealth(groups []*Group) {
+func (h *Host) watchHealth() {
 	now := h.m.Now()
 	// A pause leaves a backlog, and so do bulk writes that outrun the checkpoints.
 	setBack := now.Sub(h.watchedAt) > time.Second || h.checkpointsBehind()
@@ -31,9 +31,12 @@ func (h *Host) watchHealth(groups []*Group) {
 		if g.busy() && g.node != nil {
 			sample.Working = max(sample.Working, h.since(g.busySince))
 		}
-	}
-	for _, g := range groups {
-		if lag, counts := g.prover.lag(now, setBack); counts {
+		if g.seat.Resting() && len(g.prover.unapplied) == 0 && !setBack {
+			sample.HasLag = true // It has none, as far as it knows.
+		} else if lag, counts := g.prover.lag(now, setBack); counts {
+			if lag > 0 {
+				g.stir()
+			}
 			sample.Lag = max(sample.Lag, lag)
 			sample.HasLag = true
 		}
@@ -105,17 +108,17 @@ func (pv *prover) missesLeader() bool {
 func (h *Host) situation() health.Situation {
 	s := health.Situation{Empty: true, Copying: len(h.sending)+h.receiving > 0, ProcessorTime: h.m.ProcessorTime()}
 	var met []*peer
+	var lastPlacement []string
 	for _, g := range h.sorted {
 		if g.id == DirectoryGroup {
 			continue
 		}
 		s.Leads = s.Leads || g.lead != nil
 		s.Empty = s.Empty && g.verifier.unplaced()
-	}
-	for _, g := range h.rota.Due() {
-		if g.id == DirectoryGroup {
+		if g.seat.Resting() && slices.Equal(g.placement, lastPlacement) {
 			continue
 		}
+		lastPlacement = g.placement
 		for _, node := range g.placement {
 			p := h.peers[raftID(node)]
 			if p == nil || !p.JustHeard() || slices.Contains(met, p) || !slices.Contains(g.membership().GetVoters(), node) {

@@ -351,7 +351,7 @@ func (h *Host) tick() {
 	h.m.After(tick, h.tick)
 
 	groups := h.groupsForTick()
-	h.watchHealth(groups)
+	h.watchHealth()
 	h.watchWorkers()
 	h.watchScans()
 	h.newlyUnfiled.run()

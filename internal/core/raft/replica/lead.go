@@ -257,6 +257,9 @@ func (rep *replicator) tendLeadership() bool {
 		}
 	}
 	rep.pairFollowers(others)
+	if overdue {
+		rep.stir()
+	}
 	// Heartbeats are what repairs lost messages: an answer to one makes Raft send again.
 	if overdue && rep.host.now%heartbeatEvery == 0 {
 		rep.node.Tick()

@@ -12,8 +12,8 @@ import (
 // stands. On a node with many replicas, one to which nothing happens but ordinary writes rests (package rota). It is
 // then looked over, and told of, once in limits.Rest. That is often enough to keep it current through a change of leader.
 //
-// A replica is stirred by a change of its status, its placement or its members, by a peer that comes or goes, and by
-// any news in another's standing. It stays so for as long as it is not at ease.
+// A replica is stirred by a change of its status, its placement or its members, by a peer that comes or goes, by any
+// news in another's standing, and by a member that lags. It stays so for as long as it is not at ease.
 
 const (
 	restBeats = int(limits.Rest / limits.RaftHeartbeat)

@@ -177,3 +177,13 @@ func TestSteadyWritesNeedNoHeartbeatsOfRaft(t *testing.T) {
 		t.Errorf("a lone write took %d packets", sent)
 	}
 }
+
+func TestAHandoverToTheStandbyWaitsForNoLump(t *testing.T) {
+	c := newBusyCell(t, 1)
+	c.leader.host.peer("b").lateAt = c.leader.m.Now()
+	for c.node("b").lists[0].group.log.last().index+2 != c.leader.lists[0].group.log.last().index {
+		c.writePair()
+	}
+	c.leader.lists[0].group.elector.beginHandOver(c.leader.host.peer("b"))
+	c.await("b to lead", lumpTime/2, func() bool { return c.node("b").lists[0].status.Leading })
+}
