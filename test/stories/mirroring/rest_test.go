@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"tidewell.dev/homeport/internal/core"
+	"tidewell.dev/homeport/internal/core/raft/replica/replicapb"
 	"tidewell.dev/homeport/internal/core/rota"
 	"tidewell.dev/homeport/internal/core/shard"
 	"tidewell.dev/homeport/internal/core/shard/mirror/mirrorpb"
@@ -56,7 +57,17 @@ func TestIdleShardsRestAndStayCurrent(t *testing.T) {
 	if whole, listed := beatsSent(c, 3*time.Second); listed == 0 || whole > listed/20 {
 		t.Errorf("%d beats were sent whole, and %d listed", whole, listed)
 	}
+	heartbeats, standings := 0, 0
+	c.Sent = func(_ machine.Sender, _ machine.Peer, topic machine.Topic, body []byte) {
+		var h replicapb.NodeHeartbeat
+		if topic == machine.TopicHeartbeat && h.UnmarshalVT(body) == nil {
+			heartbeats, standings = heartbeats+1, standings+len(h.Standings)
+		}
+	}
 	wantAllCurrent(c, c.EveryNode(), 4*time.Second)
+	if standings > heartbeats*c.Config.Shards/4 {
+		t.Errorf("%d heartbeats had %d standings", heartbeats, standings)
+	}
 	if lag := c.Status(West).Link.LagSeconds; lag > 0.4 {
 		t.Errorf("an idle link lags by %.2f s", lag)
 	}
