@@ -25,7 +25,8 @@ No format changes. The request to hurry is an empty batch, which the previous re
 
 ## What it gained
 
-FIGURES
+Two clusters ran side by side on four crowded cores, with 12 shards and a log that did not wait for its disk. With 3,000 writes a second alone they took
+1.45 cores before and 1.30 after. At a tenth of the whole peak they took 1.54 and 1.47. That is one run each.
 
 ## What it costs
 

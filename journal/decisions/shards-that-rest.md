@@ -37,11 +37,13 @@ Few shards never rest, so the usual tests would not meet any of this. A third of
 
 On four crowded cores, one run each, six idle nodes with 1,536 shards took 3.13 cores. Resting brought that to 0.86, and the grants and the agent's stock-taking to 0.52.
 
-FIGURES
+**What the other tests would have missed.** We ran nine topics of stories with `ActsLarge` forced on. A resting replica's lag was sampled too seldom to find a sick node,
+and a handover to the standby waited for its lump. Both are mended. Three stories still fail that way. Two read a follower without a token, just after a write elsewhere.
+The third damages every replica's index, and looks like [bug 779](../bugs/779-smaller-stalls.md); we did not trace any of them.
 
 ## The count of shards
 
-COUNT
+The setting's default stays 48. A node refuses a folder or a peer with another count, so a new default would stop the upgrade of every cluster that had relied on the old one.
 
 ## A giant's cell
 
