@@ -39,7 +39,7 @@ The simulator's seeds from 7,000,000 define, drop and read four indexes under ev
 ## What is left
 
 - **Expiry** is not built. `"expire"` is refused as an unknown field.
-- A query's records are not prefetched together, so a cold page waits for the disk once for each.
+- A query and a build fetch their records from the disk together, as lists do. No cold index has been timed.
 - A write over a lost record holds its shard for as long as the scan of the tenant's indexes takes.
 - An entry with rows that all three replicas lose cannot be rebuilt from its command, as a plain one may be. It takes the way of any other lost entry.
 - A definition that only lost disks had is not recovered from them. That takes a survivor that defined it alone, or the loss of both regions.

@@ -231,7 +231,7 @@ func (c *Change) nextToIndex(tenant string, x *shardpb.Index, step *shardpb.Inde
 	}
 	x.BuildFrom = nil
 	room, skip := Page{Items: int(step.Records), Bytes: IndexStepBytes}, len(c.Record(tenant, ""))
-	c.Scan(c.Record(tenant, from), c.Record(tenant, end), func(key, stored []byte) bool {
+	c.scanPrefetching(c.Record(tenant, from), c.Record(tenant, end), room.Items+1, func(key, stored []byte) bool {
 		if !room.Take(len(key) + c.CountRecord(stored)) {
 			x.BuildFrom, lost = new(string(key[skip:])), ""
 			return false

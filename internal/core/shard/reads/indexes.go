@@ -43,6 +43,14 @@ func (r *Reading) pageOfIndex(q *pb.ListRequest, from storage.Reader, moment str
 		rows = append(rows, struct{ row, record string }{r.text(key[len(first):]), r.text(index.RecordOf(key, value))})
 		return len(rows) <= room.Items
 	}))
+	if store := r.shard.Group.Store(); from == r.From {
+		if p := store.Store().NewPrefetch(); p != nil { // Reads are waiting for the disk, and these records lie apart.
+			for _, found := range rows {
+				store.PrefetchKey(p, r.Record(q.Tenant, found.record))
+			}
+			p.Run()
+		}
+	}
 	for _, found := range rows {
 		var stored []byte
 		r.key = r.AppendRecord(r.key[:0], q.Tenant, found.record)
