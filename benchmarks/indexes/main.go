@@ -26,9 +26,10 @@ import (
 )
 
 var (
-	records = flag.Int("records", 200_000, "the orders of the large tenant")
-	length  = flag.Duration("for", 4*time.Second, "how long puts are sent")
-	rate    = flag.Int("rate", 10_000, "puts a second")
+	records   = flag.Int("records", 200_000, "the orders of the large tenant")
+	length    = flag.Duration("for", 4*time.Second, "how long puts are sent")
+	onlyLarge = flag.Bool("only-large", false, "time only the large tenant's builds and queries")
+	rate      = flag.Int("rate", 10_000, "puts a second")
 )
 
 var (
@@ -74,7 +75,10 @@ func run(ctx context.Context, binary string) (err error) {
 		return err
 	}
 	defer t.Close()
-	return errors.Join(t.buildAndQuery(), t.puts())
+	if err := t.buildAndQuery(); err != nil || *onlyLarge {
+		return err
+	}
+	return t.puts()
 }
 
 // order returns about 500 bytes. One in twenty is open.
@@ -122,7 +126,7 @@ func (t trial) buildAndQuery() error {
 		if err != nil {
 			return err
 		}
-		fmt.Printf("build %s: %.0f records/s; a neighbour's write p99 %v, and before it %v\n",
+		fmt.Printf("build %s: %.0f records/s; a neighbour's write p50, p90 and p99 %v, and before it %v\n",
 			name, float64(*records)/time.Since(began).Seconds(), busy, quiet)
 	}
 	newest := (*records - 1) / 20 * 20
@@ -161,8 +165,8 @@ func (t trial) define(tenant, name string, definition *pb.IndexDefinition) error
 	return err
 }
 
-// neighbour returns the p99 of another tenant's writes, 1,000 a second, during some work.
-func (t trial) neighbour(work func() error) (time.Duration, error) {
+// neighbour returns the p50, p90 and p99 of another tenant's writes, 1,000 a second, during some work.
+func (t trial) neighbour(work func() error) (string, error) {
 	ctx, stop := context.WithCancel(t.ctx)
 	var err error
 	go func() {
@@ -171,7 +175,7 @@ func (t trial) neighbour(work func() error) (time.Duration, error) {
 	}()
 	times, failure := t.putUntil(ctx, 1000, func(r *rand.Rand, _ int) (string, int) { return "neighbour", r.IntN(1000) })
 	<-ctx.Done()
-	return quantile(times, 0.99), errors.Join(err, failure)
+	return fmt.Sprint(quantile(times, 0.5), quantile(times, 0.9), quantile(times, 0.99)), errors.Join(err, failure)
 }
 
 // putUntil sends puts on a timetable, and times each from when it was due.

@@ -154,7 +154,7 @@ func (c *Change) firstUnfinished(from string) (tenant string, found bool) {
 func (w *indexWriter) advance(c *Change, tenant string, was *shardpb.Index, step *shardpb.IndexStep) {
 	now, rows := was.CloneVT(), &shardpb.IndexRows{}
 	if was.Clearing {
-		rows.Removed, now.Clearing = c.firstRows(tenant, was, int(step.Records))
+		rows.Removed = c.nextToClear(tenant, now, int(step.Records))
 	} else if failure, keys := c.build(tenant, now, step, rows); failure != "" {
 		now.Failure, now.FailedKeys = failure, keys[:min(len(keys), mostFailedKeys)]
 		now.BuildFrom, now.Clearing, rows = nil, true, nil
@@ -165,17 +165,22 @@ func (w *indexWriter) advance(c *Change, tenant string, was *shardpb.Index, step
 	w.append(c, tenant, &shardpb.Indexing{Was: was, Now: now}, rows)
 }
 
-func (c *Change) firstRows(tenant string, x *shardpb.Index, most int) (rows []*shardpb.IndexRow, more bool) {
+// nextToClear returns the rows of one step, and moves ClearFrom past them. To begin each step at the start would pass over
+// all the rows that were removed since the last checkpoint.
+func (c *Change) nextToClear(tenant string, x *shardpb.Index, most int) (rows []*shardpb.IndexRow) {
 	room := Page{Items: most, Bytes: IndexStepBytes}
 	start, end := c.RowsOfIndex(tenant, x)
-	c.Scan(start, end, func(key, value []byte) bool {
-		more = !room.Take(len(key) + len(value))
-		if !more {
-			rows = append(rows, &shardpb.IndexRow{Key: bytes.Clone(key[len(start)-1:]), Value: bytes.Clone(value)})
+	from := slices.Concat(start, x.ClearFrom)
+	x.Clearing, x.ClearFrom = false, nil
+	c.Scan(from, end, func(key, value []byte) bool {
+		if !room.Take(len(key) + len(value)) {
+			x.Clearing, x.ClearFrom = true, bytes.Clone(key[len(start):])
+			return false
 		}
-		return !more
+		rows = append(rows, &shardpb.IndexRow{Key: bytes.Clone(key[len(start)-1:]), Value: bytes.Clone(value)})
+		return true
 	})
-	return rows, more
+	return rows
 }
 
 // build adds the rows of the next records, and moves BuildFrom past them. Or it says why the index cannot be built, and

@@ -8428,9 +8428,11 @@ type Index struct {
 	// While it is being built, the first key that it does not cover yet.
 	BuildFrom *string `protobuf:"bytes,4,opt,name=build_from,json=buildFrom,proto3,oneof" json:"build_from,omitempty"`
 	// It is dropped or has failed, and may still have rows.
-	Clearing      bool     `protobuf:"varint,5,opt,name=clearing,proto3" json:"clearing,omitempty"`
-	Failure       string   `protobuf:"bytes,6,opt,name=failure,proto3" json:"failure,omitempty"`
-	FailedKeys    []string `protobuf:"bytes,7,rep,name=failed_keys,json=failedKeys,proto3" json:"failed_keys,omitempty"`
+	Clearing   bool     `protobuf:"varint,5,opt,name=clearing,proto3" json:"clearing,omitempty"`
+	Failure    string   `protobuf:"bytes,6,opt,name=failure,proto3" json:"failure,omitempty"`
+	FailedKeys []string `protobuf:"bytes,7,rep,name=failed_keys,json=failedKeys,proto3" json:"failed_keys,omitempty"`
+	// While it is clearing, the first of its rows that may be left, without its ID.
+	ClearFrom     []byte `protobuf:"bytes,8,opt,name=clear_from,json=clearFrom,proto3" json:"clear_from,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -8510,6 +8512,13 @@ func (x *Index) GetFailure() string {
 func (x *Index) GetFailedKeys() []string {
 	if x != nil {
 		return x.FailedKeys
+	}
+	return nil
+}
+
+func (x *Index) GetClearFrom() []byte {
+	if x != nil {
+		return x.ClearFrom
 	}
 	return nil
 }
@@ -9532,7 +9541,7 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\arecords\x18\x01 \x01(\rR\arecords\x12!\n" +
 	"\flost_records\x18\x02 \x03(\tR\vlostRecords\"2\n" +
 	"\aIndexes\x12'\n" +
-	"\x03all\x18\x01 \x03(\v2\x15.homeport.shard.IndexR\x03all\"\xf3\x01\n" +
+	"\x03all\x18\x01 \x03(\v2\x15.homeport.shard.IndexR\x03all\"\x92\x02\n" +
 	"\x05Index\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12<\n" +
@@ -9544,7 +9553,9 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\bclearing\x18\x05 \x01(\bR\bclearing\x12\x18\n" +
 	"\afailure\x18\x06 \x01(\tR\afailure\x12\x1f\n" +
 	"\vfailed_keys\x18\a \x03(\tR\n" +
-	"failedKeysB\r\n" +
+	"failedKeys\x12\x1d\n" +
+	"\n" +
+	"clear_from\x18\b \x01(\fR\tclearFromB\r\n" +
 	"\v_build_from\"v\n" +
 	"\bIndexing\x12'\n" +
 	"\x03was\x18\x01 \x01(\v2\x15.homeport.shard.IndexR\x03was\x12'\n" +
