@@ -106,7 +106,9 @@ func Start(m machine.Machine, c Config) (*Core, error) {
 	})
 	var host *replica.Host
 	control := admission.New(m, func() admission.Conditions {
-		return admission.Conditions{Strained: host.Pressure().Strained, Cut: !l.Standing().LinkUp, Applying: host.Applying()}
+		return admission.Conditions{
+			Strained: host.Pressure().Strained, Cut: !l.Standing().LinkUp, Applying: host.Applying(), SpareCores: host.SpareCores(),
+		}
 	})
 	link := mirror.New(m, d, l, control, mirror.Config{
 		Retention:              cmp.Or(c.LogRetention, DefaultLogRetention),

@@ -60,8 +60,8 @@ type Report struct {
 	SyncTime time.Duration
 	// Waits is how long it has lately waited, leaving out its one worst period.
 	Waits Waits
-	// Cores is how many its process has lately used.
-	Cores float64
+	// Cores is how many its process has lately used, and SpareCores how many more it could have. Only a peer's report has that.
+	Cores, SpareCores float64
 }
 
 // Judge judges one node. The zero value is ready, and all its methods run on that node's loop.
@@ -70,6 +70,7 @@ type Judge struct {
 	reviewedAt    machine.Instant
 	processorTime time.Duration // at that review
 	cores         float64       // a moving average
+	peers         []Peer        // at that review
 
 	waits      waitHistory
 	turnaround turnaround
@@ -105,6 +106,7 @@ func (j *Judge) review(elapsed time.Duration, s Situation) {
 	cores := float64(s.ProcessorTime-j.processorTime) / float64(elapsed)
 	busy := s.Copying || cores >= 1.0/3
 	j.processorTime, j.cores = s.ProcessorTime, (j.cores+cores)/2
+	j.peers = s.Peers
 	elapsed = min(elapsed, 2*period)
 
 	waits := j.waits.endPeriod()
@@ -123,6 +125,16 @@ func (j *Judge) review(elapsed time.Duration, s Situation) {
 // third of a core, and the node that callers flood waits longest. It may lead worse for that, but it is not Sick.
 func (j *Judge) outworks(peers []Peer) bool {
 	return slices.ContainsFunc(peers, func(p Peer) bool { return j.cores > 1.5*p.Cores })
+}
+
+// LeastSpare returns the fewest cores that this node or a peer has to spare. A peer that reports no waits says nothing of that.
+func (j *Judge) LeastSpare(own float64) float64 {
+	for _, p := range j.peers {
+		if p.Waits != (Waits{}) {
+			own = min(own, p.SpareCores)
+		}
+	}
+	return own
 }
 
 // TookOverFromSlow notes that a Slow peer has handed this node a group.

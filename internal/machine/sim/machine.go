@@ -185,8 +185,13 @@ func (m *Machine) Log() *slog.Logger { return m.log }
 // Cores is one, since a simulated machine does one thing at a time.
 func (m *Machine) Cores() int { return 1 }
 
-// Spare implements machine.Machine.
-func (m *Machine) Spare() float64 { return 1 }
+// Spare is the whole core, unless the machine has a Processor.
+func (m *Machine) Spare() float64 {
+	if m.Processor == nil {
+		return 1
+	}
+	return max(0, 1-m.Processor.loadAt(m.world.Now()))
+}
 func (m *Machine) ProcessorTime() time.Duration {
 	if m.Processor == nil {
 		return 0

@@ -1,6 +1,9 @@
 package sim
 
-import "time"
+import (
+	"math"
+	"time"
+)
 
 // Processor is a machine's one core. It runs events in the order of their arrival, on the loop or off
 // it, and is busy after each for as long as that would have taken. So a machine can be overloaded, and
@@ -15,6 +18,15 @@ type Processor struct {
 	busy, executing bool
 	charged         time.Duration
 	used            time.Duration
+	// load is the share of its time that it was busy, as of loadedAt. It forgets with a time constant of loadTime.
+	load     float64
+	loadedAt time.Duration
+}
+
+const loadTime = 200 * time.Millisecond
+
+func (p *Processor) loadAt(now time.Duration) float64 {
+	return p.load * math.Exp(-float64(now-p.loadedAt)/float64(loadTime))
 }
 
 func (p *Processor) enqueue(m *Machine, f func()) {
@@ -32,6 +44,7 @@ func (p *Processor) work(m *Machine) {
 	m.execute(f)
 	took := p.PerEvent + p.elapsed()
 	p.used += took
+	p.load, p.loadedAt = p.loadAt(m.world.Now())+float64(took)/float64(loadTime), m.world.Now()
 	m.world.After(took, func() {
 		p.busy = false
 		p.work(m)

@@ -147,14 +147,14 @@ func (w *writer) admitMove(j *job, s *shard.Shard) {
 		turns.Await(func() {
 			if !j.answered() && w.mayMove(j, s) {
 				turns.Begin(cost)
-				w.propose(j, s, func(shard.Result) { turns.End(cost) })
+				w.propose(j, s, func(r shard.Result) { turns.End(cost, r.Took) })
 			}
 		})
 	}
 }
 
-// handoversInAWrite makes a whole step of a failback cost the least share, so that no rest follows it. Its shard rests
-// anyway, for two round trips.
+// handoversInAWrite makes a whole step of a failback cost the least share, so that the next shard hardly waits. Its own shard
+// rests anyway, for two round trips.
 const handoversInAWrite = 16
 
 // Forwarded implements admission.Writer.

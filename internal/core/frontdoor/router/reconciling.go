@@ -16,17 +16,28 @@ const (
 // admitReplayStep proposes a step of a bulk replay when there is capacity to spare, so that it yields to clients.
 func (w *writer) admitReplayStep(j *job, s *shard.Shard) {
 	turns := w.admission.Spare
-	turns.Await(func() {
+	await := turns.Await
+	if w.local.hasMostOpen(s) {
+		await = turns.AwaitAhead
+	}
+	await(func() {
 		if !j.answered() && w.mayReplay(j, s) {
 			cost := min(turns.Room(), replayCost*mostStepItems)
 			j.stepItems = uint32(cost / replayCost)
 			turns.Begin(cost)
-			w.propose(j, s, func(result shard.Result) {
-				turns.Applied(cost, result.Took)
-				turns.End(cost)
-			})
+			w.propose(j, s, func(r shard.Result) { turns.End(cost, r.Took) })
 		}
 	})
+}
+
+// hasMostOpen reports whether no other shard that this node leads has more open items.
+func (l *localReplicas) hasMostOpen(s *shard.Shard) bool {
+	for other := range l.all {
+		if other.Status().Leading && other.State().GetStrandedOpen() > s.State().GetStrandedOpen() {
+			return false
+		}
+	}
+	return true
 }
 
 // mayReplay is to such a step what mayPropose is to every proposal.

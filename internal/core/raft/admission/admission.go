@@ -11,7 +11,7 @@
 //   - What can wait: catch-up, re-seeds, undo and moves.
 //
 // The second, the third and the last use spare capacity. The second and the third each have a pace, which follows
-// the latency of the first (latency_target.go). The last has a share of every round of Raft (share.go).
+// the latency of the first (latency_target.go). The last follows the cores that are to spare (share.go).
 // A tenant whose writes outrun their delivery to the other region waits in whichever turn queue it is (undelivered.go).
 //
 // Invariants:
@@ -59,15 +59,16 @@ type Control struct {
 	latencyTarget latencyTarget
 	outboxes      outboxes
 
-	window    Cost
-	speed     float64       // of applying, in cost a second
-	applying  time.Duration // as of the last review
-	capacity  float64       // the highest recent throughput, a second
-	finished  Cost          // since the last review
-	contended bool          // since then, something found a window full or a pace spent
-	strained  bool
-	reviewed  machine.Instant
-	wrote     machine.Instant // when a client's write last asked to be admitted
+	window     Cost
+	speed      float64       // of applying, in cost a second
+	applying   time.Duration // as of the last review
+	spareCores float64       // the same
+	capacity   float64       // the highest recent throughput, a second
+	finished   Cost          // since the last review
+	contended  bool          // since then, something found a window full or a pace spent
+	strained   bool
+	reviewed   machine.Instant
+	wrote      machine.Instant // when a client's write last asked to be admitted
 }
 
 // Conditions is what admission must be told of its node.
@@ -76,6 +77,8 @@ type Conditions struct {
 	Strained, Cut bool
 	// Applying is the time that the node has spent so far on applying what it proposed.
 	Applying time.Duration
+	// SpareCores is how many the fullest node of the cell has lately left idle.
+	SpareCores float64
 }
 
 // New returns a node's admission.
@@ -104,7 +107,7 @@ func (c *Control) finish(cost Cost) {
 	c.writes.window = max(leastWindow, Cost(c.capacity*c.writes.roundTime.review().Seconds()))
 	conditions := c.conditions()
 	c.speed, c.applying = float64(c.finished)/max(conditions.Applying-c.applying, time.Microsecond).Seconds(), conditions.Applying
-	c.finished, c.reviewed = 0, now
+	c.finished, c.reviewed, c.spareCores = 0, now, conditions.SpareCores
 
 	factor := c.latencyTarget.review(!c.contended && c.Spare.line.Empty() && c.writes.excess.line.Empty() && c.writes.bulk.line.Empty(), conditions.Cut)
 	c.contended, c.strained = false, conditions.Strained

@@ -18,7 +18,12 @@ type node struct {
 	perUnit    time.Duration
 	free       time.Duration // when the pipeline will have done all that it has
 	conditions Conditions
+	// The fullest node of the cell has two cores. It spends otherCores on reads, and costFactor times what the pipeline does.
+	otherCores float64
+	busy       time.Duration // lately
 }
+
+const costFactor = 2
 
 const (
 	capacity  = 40_000
@@ -28,6 +33,11 @@ const (
 func newNode() *node {
 	n := &node{world: sim.NewWorld(1), roundTrip: roundTrip, perUnit: time.Second / capacity}
 	n.Control = New(n.world.Start("node", machine.Peer{Site: machine.East}, 0), func() Conditions { return n.conditions })
+	n.conditions.SpareCores = 2
+	machine.Every(n.m, period, func() {
+		spare := max(0, 2-n.otherCores-costFactor*float64(n.busy)/float64(period))
+		n.conditions.SpareCores, n.busy = (n.conditions.SpareCores+spare)/2, 0
+	})
 	return n
 }
 
@@ -36,6 +46,7 @@ func (n *node) work(cost Cost, done func()) {
 	n.free = max(n.free, now) + time.Duration(cost)*n.perUnit
 	n.world.After(n.free-now+n.world.Between(n.roundTrip/2, n.roundTrip*3/2), func() {
 		n.conditions.Applying += time.Duration(cost) * n.perUnit
+		n.busy += time.Duration(cost) * n.perUnit
 		done()
 	})
 }
@@ -93,8 +104,7 @@ func (n *node) drain() *traffic {
 		n.Spare.Begin(batch)
 		n.work(batch, func() {
 			t.waits = append(t.waits, make([]time.Duration, batch)...)
-			n.Spare.Applied(batch, batch*n.perUnit)
-			n.Spare.End(batch)
+			n.Spare.End(batch, batch*n.perUnit)
 		})
 		n.Spare.Await(turn)
 	}
@@ -320,15 +330,48 @@ func TestAWriteWaitsBehindOneShareOfADrainAtMost(t *testing.T) {
 	}
 }
 
-func TestADrainsRateHardlyDependsOnHowLongARoundTakes(t *testing.T) {
-	for _, round := range []time.Duration{2 * time.Millisecond, 10 * time.Millisecond} {
-		n := newNode()
-		n.perUnit, n.roundTrip = 3*time.Microsecond, round
-		n.offer("t", 1000, capacity/10, 1)
-		drain := n.drain()
-		if n.settle(drain); drain.served() < fastestDrain*9/10 || drain.served() > 2*fastestDrain {
-			t.Errorf("with rounds of %v it drained %d a second", round, drain.served())
+func TestADrainTakesAboutHalfOfWhatClientsLeaveHoweverLongARoundTakes(t *testing.T) {
+	for _, round := range []time.Duration{2 * time.Millisecond, 10 * time.Millisecond, 30 * time.Millisecond} {
+		for _, left := range []float64{0.4, 1, 1.6} {
+			n := newNode()
+			n.perUnit, n.roundTrip, n.otherCores = 3*time.Microsecond, round, 2-left
+			n.offer("t", 1000, capacity/10, 1)
+			drain := n.drain()
+			n.settle(drain)
+			if took := costFactor * float64(drain.served()) * n.perUnit.Seconds(); took < 0.4*left || took > 0.6*left {
+				t.Errorf("with rounds of %v it took %.2f of the %.1f cores that were left", round, took, left)
+			}
 		}
+	}
+}
+
+func TestADrainInAFullCellGoesOnSlowly(t *testing.T) {
+	n := newNode()
+	n.perUnit, n.otherCores = 3*time.Microsecond, 2
+	n.offer("t", 1000, capacity/10, 1)
+	drain := n.drain()
+	if n.settle(drain); drain.served() < assuredSparePace*9/10 || drain.served() > assuredSparePace*11/10 {
+		t.Errorf("it drained %d a second", drain.served())
+	}
+}
+
+func TestTheLongestTaskIsNotLeftToFinishAlone(t *testing.T) {
+	n := newNode()
+	n.otherCores = 2
+	n.offer("t", 1000, capacity/10, 1)
+	others, longest := n.drain(), &traffic{}
+	var step func()
+	step = func() {
+		n.Spare.Begin(leastShare)
+		n.work(leastShare, func() {
+			longest.waits = append(longest.waits, make([]time.Duration, leastShare)...)
+			n.Spare.End(leastShare, time.Duration(leastShare)*n.perUnit)
+			n.Spare.AwaitAhead(step)
+		})
+	}
+	n.Spare.AwaitAhead(step)
+	if n.settle(others, longest); longest.served() < others.served()/3 {
+		t.Errorf("it got %d a second, and eight others %d", longest.served(), others.served())
 	}
 }
 
@@ -433,7 +476,7 @@ func TestADrainYieldsToTheOtherRegionsClients(t *testing.T) {
 	live = func() {
 		if writing {
 			n.Live.Begin(64)
-			n.work(64, func() { n.Live.End(64) })
+			n.work(64, func() { n.Live.End(64, 0) })
 			n.world.After(200*time.Millisecond, live)
 		}
 	}

@@ -2,16 +2,26 @@ package admission
 
 import "time"
 
-// What can wait may have a small amount under way, its share, and starts more as that is applied. So it gets one share
-// for each round of Raft, and a client's write, which takes one round too, never waits behind more than one.
-// Nothing is compared with a usual latency, so nothing that has happened earlier can hold it back.
+// While clients write, what can wait is bounded by the processor time that they leave on the fullest node of the cell.
+// That is mostly a follower, since followers serve the reads. It has two bounds, and each is a little that is assured
+// and more for each core that is to spare:
+//
+//   - Its pieces are spaced evenly, at a pace.
+//   - It may have a share under way. A client's write never waits behind more than that.
+//
+// Its own work makes less spare, so it settles where it takes about as much as it leaves idle. Nothing is compared with
+// a usual latency, so nothing that has happened earlier can hold it back.
 const (
-	// The share is what the node applies in shareTime. The least is one batch of the link.
+	// It may spend partOfSpare of the cores that are to spare on applying. With the log, the link and checkpoints it
+	// then takes about all of them, were they to stay spare.
+	partOfSpare = 0.5
+	// mostApplying is in threads. Clients' writes queue behind it for the loop and for their shard, whatever is idle.
+	mostApplying = 0.5
+	// assuredSparePace is in cost a second. It is what a full cell gets, if its rounds are short enough.
+	assuredSparePace = 12_500
+	// The assured share is what the node applies in shareTime. The least is one batch of the link.
 	shareTime                  = 2500 * time.Microsecond
-	leastShare, mostShare Cost = 64, 512
-	// While clients write, it also keeps to fastestDrain a second. Their wait follows the drain's rate, through its
-	// checkpoints and its garbage. This rate drains a cut of 20 minutes at the peak in about two.
-	fastestDrain = 50_000
+	leastShare, mostShare Cost = 64, 4096
 	// remoteShares is for a node whose clients are all in the other region, as in one that has just returned. They
 	// wait behind none of its work, but their own nodes read and send the backlog, and answer what is passed on.
 	remoteShares = 2
@@ -26,35 +36,41 @@ const (
 // appliedIn returns how much the node applies in some time, by the last period, and at least one batch.
 func (c *Control) appliedIn(d time.Duration) Cost { return max(leastShare, Cost(c.speed*d.Seconds())) }
 
-// share goes by the speed of what can wait, where that is higher. A client's write reads the record that it replaces, perhaps from
-// the disk, and an entry of a backlog reads nothing. By the node's average, a drain would get least just where its entries are cheapest.
+// spareThreads is how many may apply what can wait, beyond what is assured.
+func (c *Control) spareThreads() float64 { return min(partOfSpare*c.spareCores, mostApplying) }
+
+// spareSpeed is how much of what can wait one thread applies in a second. It is not the node's average, once it is known.
+// A client's write reads the record that it replaces, perhaps from the disk, and an entry of a backlog reads nothing.
+func (c *Control) spareSpeed() float64 {
+	if s := c.Spare.speed; s.seconds >= time.Microsecond.Seconds() {
+		return s.cost / s.seconds
+	}
+	return c.speed
+}
+
+// share grows with the time that a round takes, but only where cores are to spare. Otherwise a long round is a sign of
+// full machines.
 func (c *Control) share() Cost {
-	return min(max(c.appliedIn(shareTime), c.Spare.speed.appliedIn(shareTime)), mostShare)
+	seconds := max(shareTime.Seconds(), c.spareThreads()*min(c.writes.roundTime.mean, windowTime).Seconds())
+	return min(max(leastShare, Cost(c.spareSpeed()*seconds)), mostShare)
 }
 
 // space follows the start of a piece of work, and puts off the next by the time that it is worth. Time that was lost in
 // waiting for a round may be made up.
 func (l *TurnQueue) space(cost Cost) {
 	if c := l.control; c.clientsWrite() {
+		pace := assuredSparePace + c.spareSpeed()*c.spareThreads()
 		due := max(l.notBefore, l.began.Add(-max(c.writes.roundTime.mean, shareTime)))
-		l.notBefore = due.Add(min(time.Duration(cost)*time.Second/fastestDrain, longestRest))
+		l.notBefore = due.Add(min(time.Duration(float64(cost)/pace*float64(time.Second)), longestRest))
 	}
 }
 
 // speed is how fast a turn queue's own work has lately been applied. Both sums forget a little with each piece.
 type speed struct{ cost, seconds float64 }
 
-// Applied tells how long a piece of work took to apply.
-func (l *TurnQueue) Applied(cost Cost, took time.Duration) {
+func (s *speed) add(cost Cost, took time.Duration) {
 	const kept = 0.98
-	l.speed = speed{kept*l.speed.cost + float64(cost), kept*l.speed.seconds + took.Seconds()}
-}
-
-func (s speed) appliedIn(d time.Duration) Cost {
-	if s.seconds < time.Microsecond.Seconds() {
-		return 0
-	}
-	return Cost(s.cost / s.seconds * d.Seconds())
+	*s = speed{kept*s.cost + float64(cost), kept*s.seconds + took.Seconds()}
 }
 
 // window is what the turn queue may have under way. With no client in either region to yield to, that is all that
@@ -72,7 +88,7 @@ func (l *TurnQueue) window() Cost {
 	case c.clientsWrite():
 		return c.share()
 	case c.remoteClientsWrite():
-		return min(remoteShares*c.share(), mostShare)
+		return remoteShares * c.share()
 	default:
 		return min(c.window, c.appliedIn(windowTime))
 	}
@@ -87,17 +103,10 @@ func (c *Control) remoteClientsWrite() bool {
 	return c.Live.began != 0 && c.m.Now().Sub(c.Live.began) < remoteQuiet
 }
 
-// rest holds the turn queue back after a piece of work that was larger than the share, such as a step of an undo.
-// Such a piece cannot be split, so one of eight shares is followed by a pause of seven times what it took.
-func (l *TurnQueue) rest(cost Cost) {
-	slowing := 1.0
-	if l.control.clientsWrite() {
-		slowing = max(1, float64(cost)/float64(l.control.share()))
-	}
+// rest holds the turn queue back after a piece of work, while the store falls behind.
+func (l *TurnQueue) rest() {
 	if l.control.strained {
-		slowing *= strainedSlowing
+		now := l.control.m.Now()
+		l.notBefore = max(l.notBefore, now.Add(min(now.Sub(l.began)*(strainedSlowing-1), longestRest)))
 	}
-	now := l.control.m.Now()
-	pause := time.Duration(float64(now.Sub(l.began)) * (slowing - 1))
-	l.notBefore = max(l.notBefore, now.Add(min(pause, longestRest)))
 }

@@ -26,6 +26,12 @@ type TurnQueue struct {
 // Await calls turn once the turn queue has room, perhaps at once. If turn still has work, it calls Begin.
 func (l *TurnQueue) Await(turn func()) { l.awaitAs(quota.Account{}, turn) }
 
+// AwaitAhead is Await for the task that has most left to do, and can have only one piece under way. It waits behind one
+// other turn at most, so that it is not left to finish alone.
+func (l *TurnQueue) AwaitAhead(turn func()) { l.awaitAs(ahead, turn) }
+
+var ahead = quota.AccountOf("ahead", "")
+
 // awaitAs is Await for a credential. Credentials take turns, however many of each one's tenants wait.
 func (l *TurnQueue) awaitAs(credential quota.Account, turn func()) {
 	l.line.Push(credential, turn)
@@ -41,11 +47,12 @@ func (l *TurnQueue) Begin(cost Cost) {
 	}
 }
 
-// End is called once the work is applied, or given up.
-func (l *TurnQueue) End(cost Cost) {
+// End is called once the work is applied, with how long that took, or once it is given up.
+func (l *TurnQueue) End(cost Cost, took time.Duration) {
 	l.flying -= cost
 	if l.yields {
-		l.rest(cost)
+		l.speed.add(cost, took)
+		l.rest()
 	}
 	l.control.finish(cost)
 	l.serve()

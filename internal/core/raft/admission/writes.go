@@ -149,7 +149,7 @@ func (p Pass) End(committed bool) {
 	c.outboxes.admitted -= p.outbound
 	if p.excess {
 		t.excess -= p.cost
-		w.excessQueue(t).End(p.cost)
+		w.excessQueue(t).End(p.cost, 0)
 	} else {
 		t.allowed, w.flying = t.allowed-p.cost, w.flying-p.cost
 		if committed && p.asked != 0 {

@@ -16,6 +16,9 @@ import (
 // Health returns the verdict on this node.
 func (h *Host) Health() health.Verdict { return h.judge.Verdict() }
 
+// SpareCores returns how many the fullest node of the cell has lately left idle.
+func (h *Host) SpareCores() float64 { return h.judge.LeastSpare(h.m.Spare()) }
+
 // Judge is for what other parts of the node know of its health.
 func (h *Host) Judge() *health.Judge { return &h.judge }
 
@@ -139,6 +142,7 @@ func (p *peer) tellHealth(heartbeat *replicapb.NodeHeartbeat) {
 		return
 	}
 	heartbeat.Waits = &replicapb.Waits{EchoHeldNs: int64(p.host.m.Now().Sub(p.HeartbeatAt())), Cores: float32(report.Cores)}
+	heartbeat.Waits.SpareCores = float32(p.host.m.Spare())
 	for _, w := range report.Waits {
 		heartbeat.Waits.ShortestUs = append(heartbeat.Waits.ShortestUs, uint64(w.Shortest.Microseconds()))
 		heartbeat.Waits.LongestUs = append(heartbeat.Waits.LongestUs, uint64(w.Longest.Microseconds()))
@@ -151,7 +155,7 @@ func (p *peer) hearHealth(heartbeat *replicapb.NodeHeartbeat) {
 	if waits == nil {
 		return
 	}
-	p.report.Cores = float64(waits.Cores)
+	p.report.Cores, p.report.SpareCores = float64(waits.Cores), float64(waits.SpareCores)
 	for i := range min(len(p.report.Waits), len(waits.ShortestUs), len(waits.LongestUs)) {
 		p.report.Waits[i] = health.Wait{
 			Shortest: time.Duration(waits.ShortestUs[i]) * time.Microsecond,

@@ -164,8 +164,7 @@ func (s *stream) proposeHeld(turns *admission.TurnQueue) {
 		if r.Response != nil {
 			s.dropHeld() // they would be refused too
 		}
-		turns.Applied(cost, r.Took)
-		turns.End(cost)
+		turns.End(cost, r.Took)
 	})
 }
 
@@ -183,7 +182,7 @@ func (s *stream) proposeSpare(cost admission.Cost, c *shardpb.Command, done func
 		}
 		turns.Begin(cost)
 		s.shard.Propose(c, func(r shard.Result) {
-			turns.End(cost)
+			turns.End(cost, r.Took)
 			done(r)
 		})
 	})

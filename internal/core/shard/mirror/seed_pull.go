@@ -117,7 +117,7 @@ func (p *pull) admit(piece *shardpb.Seed) {
 			}
 			p.staged++
 			p.path.deliver(bytes, p.m.Now())
-			turns.End(cost)
+			turns.End(cost, r.Took)
 			p.advance()
 		})
 		p.advance()

@@ -59,7 +59,7 @@ func (s *stream) fileSalvage() {
 		cost, before := admission.CostOf(len(held.Entries), held.size), s.shard.ShardState().SalvagedAt
 		turns.Begin(cost)
 		s.shard.Propose(&shardpb.Command{Body: &shardpb.Command_Salvage{Salvage: held.Salvage}}, func(r shard.Result) {
-			turns.End(cost)
+			turns.End(cost, r.Took)
 			if s.shard.ShardState().SalvagedAt != before { // Each attempt at a re-seed repeats the whole salvage.
 				s.mirror.noteFiled(held.size)
 			}

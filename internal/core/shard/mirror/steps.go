@@ -40,7 +40,7 @@ func (mr *Mirror) takeStep() {
 	turns.Begin(cost)
 	s.shard.Propose(command, func(r shard.Result) {
 		s.stepped(r) // first, so that its next step can have the next turn
-		turns.End(cost)
+		turns.End(cost, r.Took)
 	})
 }
 

@@ -391,6 +391,7 @@ func (m *Waits) CloneVT() *Waits {
 	r := new(Waits)
 	r.EchoHeldNs = m.EchoHeldNs
 	r.Cores = m.Cores
+	r.SpareCores = m.SpareCores
 	if rhs := m.ShortestUs; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -2307,6 +2308,12 @@ func (m *Waits) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.SpareCores != 0 {
+		i -= 4
+		binary.LittleEndian.PutUint32(dAtA[i:], uint32(math.Float32bits(float32(m.SpareCores))))
+		i--
+		dAtA[i] = 0x2d
 	}
 	if m.Cores != 0 {
 		i -= 4
@@ -4575,6 +4582,9 @@ func (m *Waits) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.EchoHeldNs))
 	}
 	if m.Cores != 0 {
+		n += 5
+	}
+	if m.SpareCores != 0 {
 		n += 5
 	}
 	n += len(m.unknownFields)
@@ -8545,6 +8555,17 @@ func (m *Waits) UnmarshalVT(dAtA []byte) error {
 			v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
 			iNdEx += 4
 			m.Cores = float32(math.Float32frombits(v))
+		case 5:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SpareCores", wireType)
+			}
+			var v uint32
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
+			m.SpareCores = float32(math.Float32frombits(v))
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
