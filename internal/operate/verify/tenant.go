@@ -46,8 +46,8 @@ func (c *comparison) compareTenant(ctx context.Context, tenant string, p pair) (
 		}
 		// The link may have been cut since the comparison began, or so shortly before that the nodes asked
 		// had not noticed. The operator would then be told that the regions differ though they had caught up.
-		_, eastErr := c.checkContact(ctx, c.east)
-		_, westErr := c.checkContact(ctx, c.west)
+		_, eastErr := c.checkContact(ctx, c.east, &pb.StatusRequest{})
+		_, westErr := c.checkContact(ctx, c.west, &pb.StatusRequest{})
 		if err := cmp.Or(eastErr, westErr); err != nil || c.apart() {
 			return p.describe(), err
 		}

@@ -24,7 +24,6 @@ import (
 )
 
 const (
-	shardsAtOnce  = 4
 	tenantsAtOnce = 8 // of one shard
 	// greatestLag is the most, in seconds, that still counts as writes in flight.
 	greatestLag = 2
@@ -67,11 +66,11 @@ type region struct {
 	name      string
 	client    *client.Client
 	snapshots *snapshot.Reader
+	turns turns
 }
 
 type comparison struct {
 	east, west region
-	shards     int
 
 	mu     sync.Mutex
 	report Report
@@ -89,14 +88,13 @@ func Regions(ctx context.Context, cluster *client.Client, progress func(done, sh
 	if err != nil {
 		return nil, err
 	}
+	if east, west := len(c.east.turns), len(c.west.turns); east != west {
+		return nil, fmt.Errorf("east has %d shards and west %d, so they are not of one cluster", east, west)
+	}
 	working, ctx := errgroup.WithContext(ctx)
-	working.SetLimit(shardsAtOnce)
 	working.Go(func() error { return c.compareReplicas(ctx, c.east, nil) })
 	working.Go(func() error { return c.compareReplicas(ctx, c.west, nil) })
-	for shard := range c.shards {
-		working.Go(func() error { return c.compareShard(ctx, uint32(shard)) })
-		progress(max(0, shard+1-shardsAtOnce), c.shards)
-	}
+	working.Go(func() error { return eachShard(ctx, c.east.turns, c.west.turns, c.compareShard, progress) })
 	if err := working.Wait(); err != nil {
 		return nil, err
 	}
@@ -107,22 +105,22 @@ func Regions(ctx context.Context, cluster *client.Client, progress func(done, sh
 
 func (c *comparison) meet(ctx context.Context, cluster *client.Client, name pb.Region) (region, error) {
 	r := region{name: name.Name(), client: cluster.In(name)}
-	status, err := c.checkContact(ctx, r)
+	status, err := c.checkContact(ctx, r, &pb.StatusRequest{Shards: true})
 	if err != nil {
 		return r, err
 	}
-	c.shards = int(status.ShardCount)
+	r.turns = turnsOf(status)
 	r.snapshots = snapshot.NewDigestReader(cluster, name, lookEvery)
 	return r, nil
 }
 
 // checkContact asks a region for its status, and notes in the report if that says that the regions are apart.
-func (c *comparison) checkContact(ctx context.Context, r region) (*pb.StatusResponse, error) {
-	status, err := r.client.Status(ctx, &pb.StatusRequest{})
+func (c *comparison) checkContact(ctx context.Context, r region, ask *pb.StatusRequest) (*pb.StatusResponse, error) {
+	status, err := r.client.Status(ctx, ask)
 	// A node that has just started says that the link is down until its first probe is answered.
 	for look := 1; look < looks && err == nil && !status.Link.GetUp() && !c.apart(); look++ {
 		time.Sleep(lookEvery)
-		status, err = r.client.Status(ctx, &pb.StatusRequest{})
+		status, err = r.client.Status(ctx, ask)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", r.name, err)

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"slices"
+	"time"
 
 	"tidewell.dev/homeport/internal/core/raft/replica/replicapb"
 	"tidewell.dev/homeport/internal/core/storage"
@@ -9,11 +10,14 @@ import (
 )
 
 // A comparison has each replica sum up all its keys. Whoever may run `verify` can ask that of every group at once. So
-// a node's scans take turns at one worker, which rests for as long as it has worked, unless clients wait for the scan.
+// a node's scans take turns at one worker, which rests for as long as it has worked. It rests less where cores are to spare,
+// and not at all if clients wait for the scan.
 
 const (
 	// scanStepBytes of keys and values are summed up in one turn.
 	scanStepBytes = 1 << 20
+	// restlessSpare is how many cores must be to spare for no rest.
+	restlessSpare = 0.5
 	// scanStepWait is how long a turn may take before its scan is given up.
 	scanStepWait = 30 * second
 )
@@ -73,7 +77,7 @@ func (h *Host) nextScanTurn() {
 		case s.of.unbacked:
 			h.nextScanTurn()
 		default:
-			h.m.After(h.m.Now().Sub(began), h.nextScanTurn)
+			h.m.After(time.Duration(float64(h.m.Now().Sub(began))*max(0, 1-h.m.Spare()/restlessSpare)), h.nextScanTurn)
 		}
 	})
 }
