@@ -10,6 +10,7 @@ import (
 
 	"tidewell.dev/homeport/internal/core/shard/ownership"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
+	"tidewell.dev/homeport/internal/selfcheck"
 	"tidewell.dev/homeport/internal/system/usage"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
@@ -19,6 +20,7 @@ import (
 // A profile has each stage under the label "stage".
 func BenchmarkBacklog(b *testing.B) {
 	const tenants, records, writes = 400, 1000, 400_000
+	selfcheck.Suspend(b)
 	for b.Loop() {
 		east, west := startLone(b, pb.East, 512<<20), startLone(b, pb.West, 512<<20)
 		stage := func(name string, events int, l *lone, work func()) {
