@@ -121,7 +121,7 @@ func (c *Change) scratch() []byte { return c.room[:0] }
 func (c *Change) scratchKey(t schema.Table) []byte { return c.AppendStart(c.keyRoom[:0], t) }
 
 func (c *Change) Set(key, value []byte) {
-	c.LedgerMemo.Forget()
+	c.NoteWrite(key)
 	if c.Trial != nil {
 		c.Trial.Set(key, value)
 		return
@@ -131,7 +131,7 @@ func (c *Change) Set(key, value []byte) {
 }
 
 func (c *Change) delete(key []byte) {
-	c.LedgerMemo.Forget()
+	c.NoteWrite(key)
 	if c.Trial != nil {
 		c.Trial.Delete(key)
 		return

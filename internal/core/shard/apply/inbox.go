@@ -51,6 +51,10 @@ func (w *inboxWriter) receive(c *Change, b *shardpb.Batch) Result {
 	e := &w.entry // nothing keeps it, or its list of operations
 	letGo := func() { *e = shardpb.Entry{Ops: Emptied(e.Ops)} }
 	defer letGo()
+	if b.StrandedBy != 0 {
+		c.BeginMemo()
+		defer c.EndMemo()
+	}
 	prefetched := false
 	for i, raw := range b.Entries {
 		c.mustExtendInbox(b.First + uint64(i))
@@ -66,6 +70,7 @@ func (w *inboxWriter) receive(c *Change, b *shardpb.Batch) Result {
 		offset := w.logs.extend(c, b.Origin, e, raw)
 		if b.StrandedBy != 0 {
 			w.ledger.fileReceived(c, filed, a.Position(b.Origin, offset), ownership.Term(b.StrandedBy), e)
+			c.LedgerMemo.Forget()
 		} else {
 			w.effects.enact(c, b.Origin, offset, e)
 			c.noteHandovers(e)
@@ -73,6 +78,7 @@ func (w *inboxWriter) receive(c *Change, b *shardpb.Batch) Result {
 			c.kindOf(e.Kind).answer(c, w.ledger, filed, e)
 		}
 	}
+	c.EndMemo()
 	closesFork := wasOpen && !a.ForkOpen()
 	if closesFork && c.Allows(release.Rolling) {
 		a.ForkClosedAt = a.Outbox.End

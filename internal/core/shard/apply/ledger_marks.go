@@ -8,7 +8,6 @@ import (
 	"tidewell.dev/homeport/internal/core/shard/keyspace"
 	"tidewell.dev/homeport/internal/core/shard/ledger"
 	"tidewell.dev/homeport/internal/core/shard/rules"
-	"tidewell.dev/homeport/internal/core/shard/schema"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 	"tidewell.dev/homeport/internal/edit"
 )
@@ -179,7 +178,7 @@ func (c *Change) keepMarks(e *shardpb.Entry, sign int64) {
 	}
 	if watch != nil && counted != 0 {
 		watch.Marks += counted
-		c.Set(c.Named(schema.Watches, e.Tenant), codec.Encode(watch))
+		c.storeWatch(e.Tenant, watch)
 	}
 }
 

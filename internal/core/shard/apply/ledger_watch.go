@@ -27,10 +27,15 @@ import (
 func (l *ledgerWriter) editWatch(c *Change, tenant string, edit func(*shardpb.Watch)) {
 	w := c.WatchOf(tenant)
 	edit(w)
-	c.store(c.Named(schema.Watches, tenant), w)
+	c.storeWatch(tenant, w)
 	if w.Open == 0 || !c.State.Watching {
 		l.reviewWatches(c)
 	}
+}
+
+func (c *Change) storeWatch(tenant string, w *shardpb.Watch) {
+	c.store(c.Named(schema.Watches, tenant), w)
+	c.KeepWatch(tenant, w)
 }
 
 // reviewWatches has a later tick end the watches that are no longer needed.
@@ -130,7 +135,7 @@ func (l *ledgerWriter) countDeletes(c *Change, e *shardpb.Entry, sign int64) (ke
 	period = w.Periods[len(w.Periods)-1]
 	if !ledger.IsReplay(e) { // The ledger bounds what replays can delete, and they must not leave the items after them in doubt.
 		period.Deletes += sign * int64(len(keys))
-		c.store(c.Named(schema.Watches, e.Tenant), w)
+		c.storeWatch(e.Tenant, w)
 	}
 	return keys, period
 }

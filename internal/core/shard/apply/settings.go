@@ -10,7 +10,6 @@ import (
 	"tidewell.dev/homeport/internal/core/shard/ledger"
 	"tidewell.dev/homeport/internal/core/shard/ownership"
 	"tidewell.dev/homeport/internal/core/shard/rules"
-	"tidewell.dev/homeport/internal/core/shard/schema"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 	"tidewell.dev/homeport/internal/limits"
 )
@@ -86,7 +85,7 @@ func (c *Change) countSetting(e *shardpb.Entry, tenant string, count func(*shard
 	}
 	if w := c.WatchOf(tenant); len(w.Periods) > 0 {
 		count(w.Periods[len(w.Periods)-1])
-		c.Set(c.Named(schema.Watches, tenant), codec.Encode(w))
+		c.storeWatch(tenant, w)
 	}
 }
 
@@ -193,7 +192,7 @@ func (c *Change) mayRestore(tenant string, stranded *shardpb.Entry, changes func
 	t := c.current(tenant)
 	w := c.WatchOf(tenant)
 	d := decisionIn(stranded, tenant)
-	since := slices.DeleteFunc(w.Periods, func(p *shardpb.WatchPeriod) bool { return p.Term <= stranded.Term })
+	since := slices.DeleteFunc(slices.Clone(w.Periods), func(p *shardpb.WatchPeriod) bool { return p.Term <= stranded.Term })
 	if !t.Exists() || t.Owner != c.Here || len(since) == 0 ||
 		slices.ContainsFunc(since, func(p *shardpb.WatchPeriod) bool { return changes(p) > 0 }) ||
 		followsMadeAgain(c.DecisionOn(&shardpb.Setting{Tenant: tenant, Kind: stranded.Kind}), d) {

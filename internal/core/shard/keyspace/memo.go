@@ -1,8 +1,11 @@
 package keyspace
 
-import "bytes"
+import (
+	"bytes"
+	"slices"
+)
 
-// Memo keeps the last few values that a source has got. Whoever writes to the store must have it forget them.
+// Memo keeps the last few values that a source has got. Whoever writes to the store must have it forget that key.
 type Memo struct {
 	keys   []byte
 	values []memoizedValue
@@ -10,6 +13,17 @@ type Memo struct {
 
 // Forget keeps only the memory.
 func (m *Memo) Forget() { m.keys, m.values = m.keys[:0], m.values[:0] }
+
+// ForgetKey keeps the values of the other keys.
+func (m *Memo) ForgetKey(key []byte) {
+	if i := m.find(key); i >= 0 {
+		m.values = slices.Delete(m.values, i, i+1)
+	}
+}
+
+func (m *Memo) find(key []byte) int {
+	return slices.IndexFunc(m.values, func(known memoizedValue) bool { return bytes.Equal(known.key, key) })
+}
 
 type memoizedValue struct{ key, value []byte }
 
@@ -21,10 +35,8 @@ func (s *Source) getMemoized(key []byte) ([]byte, error) {
 	if m == nil {
 		return s.From.Get(key)
 	}
-	for _, known := range m.values {
-		if bytes.Equal(known.key, key) {
-			return known.value, nil
-		}
+	if i := m.find(key); i >= 0 {
+		return m.values[i].value, nil
 	}
 	value, err := s.From.Get(key)
 	if err == nil && len(m.values) < mostMemoized {

@@ -1,9 +1,12 @@
 package ledger
 
 import (
+	"google.golang.org/protobuf/proto"
+
 	"tidewell.dev/homeport/internal/core/shard/keyspace"
 	"tidewell.dev/homeport/internal/core/shard/schema"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
+	"tidewell.dev/homeport/internal/selfcheck"
 )
 
 // Reader reads the ledger's tables, and keeps the first error as its source does.
@@ -13,10 +16,17 @@ type Reader struct {
 	LastWatch *WatchMemo
 }
 
-// WatchMemo keeps the watch that a reader last decoded. Whoever writes to the store must zero it.
+// WatchMemo keeps the watch that a reader last decoded. Whoever writes a watch must zero it, or have it keep that one.
 type WatchMemo struct {
 	tenant string
 	watch  *shardpb.Watch
+}
+
+// KeepWatch is told of a watch that has just been stored.
+func (s *Reader) KeepWatch(tenant string, w *shardpb.Watch) {
+	if s.LastWatch != nil {
+		*s.LastWatch = WatchMemo{tenant, w}
+	}
 }
 
 // LoadOps gives a stored item its operations, if it lacks them. It must not be stored again afterwards.
@@ -40,15 +50,19 @@ func (s *Reader) LoadParts(item *shardpb.Item) {
 // WatchOf returns a tenant's watch, which is empty if it has none. Whoever changes it must store it.
 func (s *Reader) WatchOf(tenant string) *shardpb.Watch {
 	last := s.LastWatch
-	if last != nil && last.watch != nil && last.tenant == tenant {
-		return last.watch
+	if last == nil || last.watch == nil || last.tenant != tenant {
+		w := &shardpb.Watch{}
+		s.Load(s.Named(schema.Watches, tenant), w)
+		s.KeepWatch(tenant, w)
+		return w
 	}
-	w := &shardpb.Watch{}
-	s.Load(s.Named(schema.Watches, tenant), w)
-	if last != nil {
-		*last = WatchMemo{tenant, w}
+	if selfcheck.On() {
+		stored, apart := &shardpb.Watch{}, s.Apart()
+		if apart.Load(s.Named(schema.Watches, tenant), stored); apart.Err == nil && s.Err == nil && !proto.Equal(stored, last.watch) {
+			panic("a watch was changed and not stored")
+		}
 	}
-	return w
+	return last.watch
 }
 
 // UnmadeCreation returns the creation that was stranded with a write, if that is open or discarded, and otherwise nil.

@@ -68,10 +68,19 @@ func (f *forecaster) forecast(described *pb.StrandedWrite, name []byte) {
 	}
 }
 
+// begin returns another rehearsal for the tenant, or nil.
+func (f *forecaster) begin() *apply.Rehearsal {
+	h := f.rehearseAsOwner(f.tenant)
+	if h != nil {
+		h.BeginMemo()
+	}
+	return h
+}
+
 // tryNow returns what force would be told now. It returns no item if that cannot be read.
 func (f *forecaster) tryNow(name []byte) (*shardpb.Item, *pb.Error) {
 	if f.now == nil {
-		f.now = f.rehearseAsOwner(f.tenant)
+		f.now = f.begin()
 	}
 	if f.now == nil {
 		return nil, nil
@@ -103,7 +112,7 @@ func (f *forecaster) obstacleInTurn(name []byte) apply.Obstacle {
 // advance has a queue try the items before one, and reports whether it got that far.
 func (f *forecaster) advance(q *queue, to []byte) bool {
 	if q.Rehearsal == nil {
-		q.Rehearsal, q.next = f.rehearseAsOwner(f.tenant), ledger.Prefix(f.tenant, 0, 0)
+		q.Rehearsal, q.next = f.begin(), ledger.Prefix(f.tenant, 0, 0)
 	}
 	if q.stuck || q.Rehearsal == nil {
 		return false

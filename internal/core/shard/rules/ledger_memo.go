@@ -4,21 +4,24 @@ import (
 	"bytes"
 	"encoding/binary"
 	"math"
+	"slices"
 
 	"tidewell.dev/homeport/internal/core/shard/keyspace"
 	"tidewell.dev/homeport/internal/core/shard/ledger"
+	"tidewell.dev/homeport/internal/core/shard/schema"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 )
 
-// memo spares the store the questions that a replay asks more than once. Each of its checks reads for itself, so it gets
-// its item five times, and scans three times for the write that last touched a record. A step of a bulk replay has one.
-// Without one, every question goes to the store, and the answers are the same.
+// memo spares the store the questions that are asked more than once about an item. Each check of a replay reads for
+// itself, so it gets its item five times, and looks four times for the write that last touched a record. Whatever goes
+// through many items has one. Without one, every question goes to the store, and the answers are the same.
 type memo struct {
+	// Each of these is forgotten when its own key is written.
+	values keyspace.Memo
+	watch  ledger.WatchMemo
 	// These are forgotten at every write.
-	values  keyspace.Memo
-	remakes map[uint64][][]byte
+	remakes map[uint64][]*shardpb.Item
 	deletes map[string]uint64
-	watch   ledger.WatchMemo
 	name    []byte
 	item    *shardpb.Item // the write that is being replayed, unless it was rescued
 
@@ -29,7 +32,7 @@ type memo struct {
 }
 
 func (s *Source) BeginMemo() {
-	s.LedgerMemo = &memo{remakes: map[uint64][][]byte{}, deletes: map[string]uint64{}}
+	s.LedgerMemo = &memo{remakes: map[uint64][]*shardpb.Item{}, deletes: map[string]uint64{}}
 	s.Memo, s.LastWatch = &s.LedgerMemo.values, &s.LedgerMemo.watch
 }
 
@@ -38,18 +41,44 @@ func (s *Source) EndMemo() {
 	s.Memo, s.LastWatch = nil, nil
 }
 
+// NoteWrite is told of each key that is set or deleted.
+func (s *Source) NoteWrite(key []byte) {
+	m := s.LedgerMemo
+	if m == nil {
+		return
+	}
+	m.values.ForgetKey(key)
+	if s.TableOf(key) == schema.Watches {
+		m.watch = ledger.WatchMemo{}
+	}
+	m.forgetFindings()
+}
+
+// Forget leaves the memo as it began.
 func (m *memo) Forget() {
 	if m != nil {
-		m.values.Forget()
-		m.watch, m.item = ledger.WatchMemo{}, nil
-		clear(m.remakes)
-		clear(m.deletes)
+		m.watch, m.tenant = ledger.WatchMemo{}, ""
+		m.NextItem()
 	}
+}
+
+// NextItem makes room for what will be asked about another.
+func (m *memo) NextItem() {
+	if m != nil {
+		m.values.Forget()
+		m.forgetFindings()
+	}
+}
+
+func (m *memo) forgetFindings() {
+	m.item = nil
+	clear(m.remakes)
+	clear(m.deletes)
 }
 
 // NoteReplaying is told of the item whose turn it is.
 func (m *memo) NoteReplaying(name []byte, item *shardpb.Item) {
-	if !ledger.IsRescued(item) && !ledger.IsCreation(item) {
+	if m != nil && !ledger.IsRescued(item) && !ledger.IsCreation(item) {
 		m.name, m.item = name, item
 	}
 }
@@ -97,16 +126,22 @@ func (m *memo) NoteRemake(seq uint64) {
 	}
 }
 
-// namesRemadeBy names the items that a tenant's write was the replay or the retry of.
-func (s *Source) namesRemadeBy(tenant string, seq uint64) [][]byte {
+// remadeBy returns the items that a tenant's write was the replay or the retry of. They must not be changed.
+func (s *Source) remadeBy(tenant string, seq uint64) []*shardpb.Item {
 	if s.LedgerMemo == nil {
-		return s.scanRemakes(tenant, seq)
+		return s.ItemsNamed(s.scanRemakes(tenant, seq))
 	}
 	m := s.memoOf(tenant)
-	if _, known := m.remakes[seq]; !known && seq >= m.firstRemake {
-		m.remakes[seq] = s.scanRemakes(tenant, seq)
+	items, known := m.remakes[seq]
+	if known || seq < m.firstRemake {
+		return slices.Clone(items)
 	}
-	return m.remakes[seq]
+	items = s.ItemsNamed(s.scanRemakes(tenant, seq))
+	// Each reader must meet a hidden item for itself, and one that loads a large item's parts changes it.
+	if !s.MayHide() && !slices.ContainsFunc(items, func(item *shardpb.Item) bool { return !ledger.HasOps(item.Write) }) {
+		m.remakes[seq] = slices.Clone(items)
+	}
+	return items
 }
 
 // lastDelete returns the seq of the newest tombstone of a record, or zero.

@@ -209,8 +209,8 @@ func (j Judging) foundDocument(op int, compressed []byte) bool {
 	if bytes.Equal(compressed, keyspace.ParseRecord(w.Undo.Before[op]).Compressed) {
 		return true
 	}
-	before, found := j.documentBefore(w, op)
-	return found && bytes.Equal(j.Decompress(w.Tenant, compressed), before)
+	before, found := j.compressedBefore(w, op)
+	return found && (bytes.Equal(compressed, before) || bytes.Equal(j.Decompress(w.Tenant, compressed), j.Decompress(w.Tenant, before)))
 }
 
 func (writeRules) judgeRetry(s *Source, item *shardpb.Item, now present) Verdict {

@@ -21,11 +21,6 @@ func (s *Source) scanTombstones(tenant, key string) (seq uint64) {
 	return seq
 }
 
-// remadeBy returns the items that a tenant's write was the replay or the retry of.
-func (s *Source) remadeBy(tenant string, seq uint64) []*shardpb.Item {
-	return s.ItemsNamed(s.namesRemadeBy(tenant, seq))
-}
-
 func (s *Source) scanRemakes(tenant string, seq uint64) (names [][]byte) {
 	start := s.Remake(tenant, seq, nil)
 	s.Scan(start, s.Remake(tenant, seq+1, nil), func(key, _ []byte) bool {
