@@ -36,9 +36,10 @@ type filter struct {
 	keys       int
 }
 
-// place returns a key's word and bits. The key is a hash already.
+// place returns a key's word and bits. The key is a hash already. Its last byte must count, since only that tells
+// a key from its KeyHash.ForPieces, and the choice of the word does not reach it.
 func (f *filter) place(h keyspace.KeyHash) (word *uint64, bits uint64) {
-	pick := binary.LittleEndian.Uint32(h[4:])
+	pick := binary.LittleEndian.Uint32(h[4:]) ^ uint32(h[len(h)-1])*0x01010101
 	for range bitsPerKey {
 		bits, pick = bits|1<<(pick%64), pick/64
 	}

@@ -33,3 +33,20 @@ func TestTheBloomFilterHoldsWhatWasAddedAndLittleElse(t *testing.T) {
 		t.Fatalf("%d of %d new keys got through", through, keys)
 	}
 }
+
+func TestAKeyDoesNotLetItsPiecesThrough(t *testing.T) {
+	const keys = 10_000
+	var f BloomFilter
+	for i := range keys {
+		f.Add(0, keyspace.HashKey("acme", fmt.Sprint(i)))
+	}
+	through := 0
+	for i := range keys {
+		if f.MayHold(0, keyspace.HashKey("acme", fmt.Sprint(i)).ForPieces()) {
+			through++
+		}
+	}
+	if through > keys/20 {
+		t.Errorf("%d of %d got through", through, keys)
+	}
+}
