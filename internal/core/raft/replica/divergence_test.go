@@ -407,6 +407,27 @@ func TestANodesScansTakeTurns(t *testing.T) {
 	})
 }
 
+// Each node chooses the length of its turns by its own load.
+func TestAScanFindsTheSameInShortTurnsAndInLong(t *testing.T) {
+	c := compared(t)
+	g := c.leader(0).group
+	view := g.keys.Snapshot()
+	defer view.Close()
+	scan := func(stepBytes int) (checksum uint64, turns int) {
+		s := &keyScan{state: c.summed("a"), view: view, next: g.id.Prefix(), end: g.id.prefixEnd()}
+		for ; s.next != nil; turns++ {
+			if err := s.step(stepBytes); err != nil {
+				t.Fatal(err)
+			}
+		}
+		return s.checksum, turns
+	}
+	whole, one := scan(restlessStepBytes)
+	if pieced, many := scan(1); pieced != whole || one != 1 || many < 5 {
+		t.Errorf("it found %x in %d turns, and %x in %d", whole, one, pieced, many)
+	}
+}
+
 func TestTwoReplicasOfAnEarlierReleaseBackEachOther(t *testing.T) {
 	c := upgraded(t)
 	c.summed("c").beforeScan = func() { c.isolate(c.node("c")) }

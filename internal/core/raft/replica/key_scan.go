@@ -14,8 +14,9 @@ import (
 // and not at all if clients wait for the scan.
 
 const (
-	// scanStepBytes of keys and values are summed up in one turn.
-	scanStepBytes = 1 << 20
+	// scanStepBytes of keys and values are summed up in one turn. Each turn begins to read ahead anew, so a node that
+	// needs no rest takes longer ones.
+	scanStepBytes, restlessStepBytes = 1 << 20, 16 << 20
 	// restlessSpare is how many cores must be to spare for no rest.
 	restlessSpare = 0.5
 	// scanStepWait is how long a turn may take before its scan is given up.
@@ -70,7 +71,11 @@ func (h *Host) nextScanTurn() {
 	q.waiting = q.waiting[1:]
 	q.turn, q.turnEnd = s, h.now+scanStepWait
 	s.reading = true
-	h.offLoop(s.step, func(err error) {
+	bytes := scanStepBytes
+	if h.m.Spare() >= restlessSpare {
+		bytes = restlessStepBytes
+	}
+	h.offLoop(func() error { return s.step(bytes) }, func(err error) {
 		s.stepped(err)
 		switch {
 		case q.turn != s:
@@ -94,8 +99,8 @@ func (h *Host) watchScans() {
 	h.nextScanTurn()
 }
 
-func (s *keyScan) step() error {
-	start, left := s.next, scanStepBytes
+func (s *keyScan) step(left int) error {
+	start := s.next
 	s.next = nil
 	return storage.ScanPastDamage(s.view, start, s.end, func(key, value []byte, damage *engine.Damage) bool {
 		if left <= 0 {

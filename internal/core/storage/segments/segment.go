@@ -144,10 +144,13 @@ func readChecked(from file, at location, buffer []byte) error {
 func (at location) checksum() engine.Checksum { return engine.Checksum{Size: at.size, CRC: at.crc} }
 func (at location) holds(data []byte) bool    { return engine.ChecksumOf(data) == at.checksum() }
 
-// How much is read ahead in a segment: little at first, and twice as much each time that it proves of use.
+// How much is read ahead in a segment: little at first, and twice as much each time that it proves of use. The kernel
+// reads nothing ahead in these files, so a long scan of cold ones waits for the disk once for each window.
 const (
 	firstWindowBytes = 2 << 10
-	mostWindowBytes  = 32 << 10
+	mostWindowBytes  = 256 << 10
+	// keptWindowBytes is the most memory that a window keeps for its next reader.
+	keptWindowBytes = 32 << 10
 )
 
 // windows read ahead for whoever goes through keys in order. Neighbouring keys' values may lie in many
@@ -213,6 +216,8 @@ func (w *window) reach(v *version, at location, backward bool) []byte {
 // reset readies the windows for another space.
 func (ws *windows) reset() {
 	for i := range ws {
-		ws[i].segment = 0
+		if ws[i].segment = 0; cap(ws[i].data) > keptWindowBytes {
+			ws[i].data = nil
+		}
 	}
 }
