@@ -2,6 +2,8 @@
 
 2027-01-04
 
+> The share and its pace now [follow the cores that are to spare](what-clients-leave.md).
+
 **The problem.** [The pacer](pacing-catch-up.md) steered catching up by the latency of clients' writes, against what it had learned to be usual. It had
 been patched six times, with a least pace, two deadlines that rode in the shard's state, and a separate "usual" for cuts. Still a backlog of 234,000 took 25 s
 where others took 4. Its flaw was that it took any slowness for its own fault. After a heal clients are slower whatever the pace is, so it braked to its floor

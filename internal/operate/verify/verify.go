@@ -66,7 +66,7 @@ type region struct {
 	name      string
 	client    *client.Client
 	snapshots *snapshot.Reader
-	turns turns
+	turns     turns
 }
 
 type comparison struct {
