@@ -45,6 +45,9 @@ One run of the new code did not end within the benchmark's 80 s. So only the fir
 | One core a node: 150,000 stranded writes are in both ledgers, s | 15.9; 17.7*; 17.5* | 16.4 |
 | Write p99 meanwhile, ms | 184; 184*; 134* | 80 |
 
+A second series had one such cluster, and 648,000 events. They drained at 52, 68 and 76 thousand a second before, and at 106, 151 and 151 after, with nothing missed.
+Another cluster started on the same disk meanwhile, so its p99s say little: 942, 90 and 65 ms before, and 170, 85 and 26 after.
+
 A drain is twice as fast where cores are idle, and its p99 is further from the target of 1.5 times the steady one. A full cell files as fast as it did, and more gently.
 
 ## The cost of an item
@@ -56,6 +59,18 @@ The profile of a replay is flat: no part but the write itself has over a tenth. 
   so tests now compare every remembered watch with the stored one.
 - The Bloom filter of idempotency keys ignored the one byte that tells a key from its pieces. So every replay looked in the store for pieces.
 - Two documents were decompressed to be compared, though their stored bytes were equal.
+
+`BenchmarkBacklog` with 200,000 writes and `BenchmarkListing`, in µs, three times in turn on a host that was busy. A plain write, which did not change, took 23 to 36.
+The changes were not timed apart.
+
+| | Before | After |
+|---|---|---|
+| A replay | 64; 40; 50 | 47; 35; 37 |
+| An item of a summary | 54; 33; 50 | 24; 28; 29 |
+| Filing an item | 22; 13; 22 | 11; 19; 13 |
+| Listing an order that conflicts | 563; 390; 436 | 349; 323; 385 |
+
+Only the summary and the listing are clear of the noise.
 
 **Not taken up again:** a filter that knows which keys have several items. It would save another tenth, and it [once made replicas diverge](../bugs/701-a-replica-diverged-in-a-bulk-replay.md).
 
@@ -69,3 +84,6 @@ frame that has to queue, and a tenth a copy of each run that is read from the ou
 
 It compared four shards at a time, wherever they were, and each node's scan rested for as long as it had worked. It now takes two shards of every leader at once, and a scan rests only on a node
 with less than half a core to spare. A scan read ahead 32 KiB at most, and began again from 2 KiB after every megabyte. It now reaches 256 KiB, and goes on for 16 MiB on such a node.
+
+With 2 x 12 nodes on 16 cores, 4.8 million records and the files dropped from the kernel's cache, it took 21.7, 22.2 and 17.3 s before, and 5.4, 5.8 and 7.9 s after.
+The three changes were not timed apart. 60 million records would take 70 to 100 s at that rate, but they were not run, and after a day's writes the logs are larger than the records.
