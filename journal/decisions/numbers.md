@@ -37,11 +37,12 @@ The counts are a table of their own, and the entry carries their old and new val
 |---|---|---|
 | 1000002, 1000011 and others | After a false word both regions created one tenant, and each began at 1. A replay would have put two orders with one number into the winner | The write records its tenant's first epoch. Its replay into any other is refused, with the conflict `guard` |
 | 2001000002 | A leader was cut off with an uncommitted order, and its successor gave the same number in the same epoch. When the successor's disks were lost, the old leader's order was filed with that number | A replay is refused too if the tenant's own order went on under the write's epoch |
+| 17000019 | The same, but the successor's order was lost before it had crossed the link. The old leader's was then replayed with the number that the lost one's buyer had seen | Nothing. No disk that is left tells of the lost order, or that the other was never acknowledged. The checker allows just this |
 | 11000013 | After more moves than a tenant's history holds, its first number had a gap | A shard that has never had a takeover or a bump needs no history |
 
 ## Where it ends
 
-- **Where one epoch has two writers, so may a number.** That takes a false word, or an uncommitted write that outlives the disks of its successor. The replay of such a write is refused, so the two never both stand, but both buyers may have been told.
+- **Where one epoch has two writers, so may a number.** That takes a false word, or an uncommitted write that outlives the disks of its successor. If the other write stands, the replay of this one is refused. So the two never both stand, but both buyers may have been told.
 - **A later bump passes only eight forgotten epochs,** and a forgotten takeover from old records has 10,000 more. Dates use up the 53 bits, so a generation cannot be worth more. The forgotten numbers then lie far ahead, and are met only if a later shift and count add up to exactly one of them. The step is a golden part of a generation so that small counts of the two never coincide.
 - **After 32 moves with no number between them,** in a shard that has had a takeover, there is a gap.
 - **A power loss leaves a gap of 10¹³** in every tenant, since the first epoch bump is worth that. Counting it as an ordinary generation would give shorter numbers, but would pass only eight epochs in the one state that most clusters are in.

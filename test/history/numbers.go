@@ -1,6 +1,7 @@
 package history
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -78,6 +79,8 @@ func (k stockKeeper) checkNumbers() {
 	type taker struct {
 		*write
 		op int
+		// givenTo is the write itself, or the one that it replays.
+		givenTo *write
 	}
 	takers := map[number][]taker{}
 	for _, w := range k.writes {
@@ -97,11 +100,12 @@ func (k stockKeeper) checkNumbers() {
 			}
 			for _, first := range takers[n] {
 				sameOrder := first.op == i && contentOf(first.ops) == contentOf(w.ops)
-				if !sameOrder && !k.mayShareNumbers(first.write, w) {
+				inOneOrder := first.line == w.line && w.line != nil
+				if !sameOrder && (inOneOrder || !k.mayShareNumbers(first.givenTo, cmp.Or(original, w))) {
 					k.violate(ruleNumbers, fmt.Sprint("number ", n.value, " of ", n.sequence, " was given twice"), first.write, w)
 				}
 			}
-			takers[n] = append(takers[n], taker{w, i})
+			takers[n] = append(takers[n], taker{w, i, cmp.Or(original, w)})
 		}
 	}
 }
@@ -114,16 +118,13 @@ func (k stockKeeper) checkKept(original, replay *write) {
 }
 
 // mayShareNumbers reports whether two writes are of tenants that rivals each created, or of two histories that wrote
-// under one epoch. Even then, both may not survive.
+// under one epoch.
 func (k stockKeeper) mayShareNumbers(a, b *write) bool {
 	since := min(a.sent, b.sent)
-	switch {
-	case a.line == b.line && a.line != nil:
-		return false
-	case k.mayBeOfUndoneCreation(a) || k.mayBeOfUndoneCreation(b):
-		if k.rivalMayFollow(0) && len(k.creations) > 0 || k.disksLostSince(0) && (len(k.creations) > 0 || a.fate == lost || b.fate == lost) {
-			return true
-		}
+	ofUndoneTenant := k.mayBeOfUndoneCreation(a) || k.mayBeOfUndoneCreation(b)
+	createdTwice := len(k.creations) > 0 && (k.rivalMayFollow(0) || k.disksLostSince(0)) || a.fate == lost || b.fate == lost
+	if ofUndoneTenant && createdTwice {
+		return true
 	}
 	falseWord := k.vouchedForOldDisks(writerOf(a.epoch), since, forever) || k.during(FalseWord, since, forever) != nil
 	// A leader that was cut off may keep a write that it never acknowledged, if its successor's disks are then lost.

@@ -45,7 +45,7 @@ var orderingMutants = []mutant{
 	{
 		"go on counting after an epoch bump or a raise",
 		[]edit{{"shard/numbering/numbering.go", `change.Cause != "move"`, `change.Cause != "move" && change.Cause != "raise"`}},
-		orderingSeeds,
+		catcher{orderingStories, "TestNumbersPassThoseThatOldDisksHaveForgotten"},
 	},
 	{
 		"leave a gap at a move",

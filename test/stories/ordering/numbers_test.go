@@ -68,7 +68,7 @@ func TestAStrandedOrderKeepsANumberThatNobodyElseGets(t *testing.T) {
 	c := shop(t)
 	c.Must(East, order("a"))
 	c.Converge()
-	c.Strand("acme", order("b"), take(1, "begun in the cut"), order("c"))
+	c.Strand("acme", order("b"), take(1, "begun in the cut"), take(1, "left in the cut"), order("c"))
 	after := lastNumber(c, West, order("d"))
 	wantAbove(c, after, 3)
 	wantAbove(c, lastNumber(c, West, take(1, "begun in the cut")), 1)
@@ -107,6 +107,20 @@ func TestNumbersPassThoseThatWereLostWithTheirDisks(t *testing.T) {
 	c.RestartWith(East, nil)
 	c.Attend()
 	wantAbove(c, lastNumber(c, West, order("b")), lost)
+}
+
+func TestNumbersPassThoseThatOldDisksHaveForgotten(t *testing.T) {
+	c := NewCluster(t, WithOneLog, ManualFailover)
+	c.Create("acme", East)
+	c.Must(East, order("a"))
+	c.Converge()
+	old := c.Disks(East)
+	c.Cut()
+	forgotten := lastNumber(c, East, take(500, "no"))
+	c.RestartWith(East, old)
+	c.Heal()
+	wantAbove(c, lastNumber(c, East, order("b")), forgotten)
+	Equal(c, "the takeovers", len(c.Takeovers(East)), 0)
 }
 
 func TestATenantTakesNoMoreNumbersInACutThanATakeoverPasses(t *testing.T) {
