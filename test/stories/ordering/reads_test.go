@@ -108,3 +108,24 @@ func TestASnapshotThatWasLeftIsTrimmedOnceItsTenantIsWritten(t *testing.T) {
 	c.Converge()
 	c.Expect(pb.Code_CODE_TRIMMED, East, pageAfter(page))
 }
+
+func TestASnapshotThatWasReadToItsEndMakesRoomForTheNext(t *testing.T) {
+	c := shop(t)
+	asShop := c.TokenOf(East, "shop", "acme")
+	leader, _ := c.LeaderOf(East, "acme")
+	read := func(request *pb.Request) *pb.Response {
+		page := c.DoAt(leader, asShop(request))
+		if page.GetList() == nil {
+			t.Fatalf("a page was answered with %v", page)
+		}
+		return page
+	}
+	c.Must(East, Put("acme", "a", "1", ""))
+	c.Must(East, Put("acme", "b", "first", ""))
+	unfinished := read(firstPage()) // It shares its moment with the first of the others.
+	for i := range 20 {
+		read(pageAfter(read(firstPage())))
+		c.Must(East, Put("acme", "b", fmt.Sprint(i), ""))
+	}
+	Equal(c, "the record", string(read(pageAfter(unfinished)).GetList().Items[0].Value), "first")
+}

@@ -29,6 +29,8 @@ type snapshotAsked struct {
 	// after is the token for a first page, and moment is what every later page is read at.
 	after, moment string
 	scope         *pb.TenantScope
+	// inOrder says that no page is asked for after the last. A backup reads several parts side by side.
+	inOrder bool
 }
 
 // pageAt reads one page from a store that stands still, and reports whether more will be asked for.
@@ -54,6 +56,7 @@ func (r *Reading) listSnapshot(q *pb.ListRequest, scope *pb.TenantScope) *pb.Res
 	var list *pb.ListResponse
 	cursor, _ := pb.ParseListCursor(q.Cursor)
 	asked := snapshotAsked{tenant: q.Tenant, after: q.GetAfter(), moment: cursor.Moment, scope: scope, index: q.GetIndex()}
+	asked.inOrder = true
 	var refusal *pb.Error
 	e := r.atMoment(asked, func(store *storage.Snapshot, shown *keyspace.Row, moment string) bool {
 		list, refusal = r.pageOfList(q, store, moment)
@@ -84,7 +87,10 @@ func (r *Reading) atMoment(q snapshotAsked, read pageAt) *pb.Error {
 		if held.row.Identity() != reached.Identity() || held.row.FirstEpoch != reached.FirstEpoch {
 			return momentGone()
 		}
-		read(held.store, held.row, q.moment)
+		more := read(held.store, held.row, q.moment)
+		if !more && q.inOrder && r.Err == nil {
+			r.shard.Moments.count(&held.finished)
+		}
 		return nil
 	}
 	// Any replica will do for a tenant that has not been written since.
@@ -139,6 +145,7 @@ func (r *Reading) beginSnapshot(q snapshotAsked, read pageAt) *pb.Error {
 	}
 	name := r.momentOf(q, token)
 	if held := r.shard.Moments.borrow(name); held != nil {
+		r.shard.Moments.count(&held.joined)
 		r.shard.Moments.giveBack(held)
 		return nil
 	}

@@ -50,6 +50,8 @@ type moment struct {
 	heldAt, readAt machine.Instant
 	// users counts its readers, and the node while that holds it.
 	users int
+	// joined counts the snapshots that began at it after the first, and finished all that have had their last page.
+	joined, finished int
 }
 
 // Moments are those that a node holds. Its methods are safe from any goroutine.
@@ -101,6 +103,16 @@ func (ms *Moments) giveBack(h *moment) {
 	h.release()
 }
 
+// count adds one to a moment's joined or finished.
+func (ms *Moments) count(snapshots *int) {
+	ms.mu.Lock()
+	defer ms.mu.Unlock()
+	*snapshots++
+}
+
+// isFinished reports whether a moment is held only in case a last page is asked for again.
+func (h *moment) isFinished() bool { return h.finished > h.joined }
+
 func (h *moment) release() {
 	h.users--
 	if h.users == 0 {
@@ -113,7 +125,7 @@ func (ms *Moments) hold(h *moment) bool {
 	ms.mu.Lock()
 	defer ms.mu.Unlock()
 	now := ms.m.Now()
-	rests := func(other *moment) bool { return now.Sub(other.readAt) >= momentRest }
+	rests := func(other *moment) bool { return other.isFinished() || now.Sub(other.readAt) >= momentRest }
 	if idlest := ms.mustReplace(h); idlest != nil {
 		if !rests(idlest) {
 			return false
@@ -142,13 +154,14 @@ func (ms *Moments) fits(h *moment) bool {
 	return bytes == 0 || bytes+h.bytes <= ms.memoryBytes/2
 }
 
-// mustReplace returns nil if a moment's tenant may have one more, and otherwise the one that it read longest ago.
+// mustReplace returns nil if a moment's tenant may have one more, and otherwise one that it has finished with or
+// else read longest ago.
 func (ms *Moments) mustReplace(h *moment) (idlest *moment) {
 	own := 0
 	for _, other := range ms.held {
 		if h.scoped && other.scoped && h.tenant == other.tenant {
 			own++
-			if idlest == nil || other.readAt < idlest.readAt {
+			if idlest == nil || other.isFinished() || !idlest.isFinished() && other.readAt < idlest.readAt {
 				idlest = other
 			}
 		}
