@@ -40,6 +40,12 @@ The counts are a table of their own, and the entry carries their old and new val
 | 17000019 | The same, but the successor's order was lost before it had crossed the link. The old leader's was then replayed with the number that the lost one's buyer had seen | Nothing. No disk that is left tells of the lost order, or that the other was never acknowledged. The checker allows just this |
 | 11000013 | After more moves than a tenant's history holds, its first number had a gap | A shard that has never had a takeover or a bump needs no history |
 
+## What it costs
+
+A put of 400 bytes took 131 µs of the servers' CPU from the Go client, and 232 with a number. Over HTTP it was 311 and 556. That is one run of 2 s each, on three cores of a crowded machine, by `go run ./benchmarks/interfaces -only 'put 400 B|numbered put' bin/homeport` at `089b75bc`.
+
+It was not profiled. The likely causes are those of any commit that is worked out: each replica parses and compresses the document itself, and a put that is not its record's last change is kept a second time, uncompressed, in what was asked. A put that only `next` follows would not need that copy.
+
 ## Where it ends
 
 - **Where one epoch has two writers, so may a number.** That takes a false word, or an uncommitted write that outlives the disks of its successor. If the other write stands, the replay of this one is refused. So the two never both stand, but both buyers may have been told.
