@@ -5,7 +5,9 @@ import (
 	"testing"
 	"time"
 
+	"tidewell.dev/homeport/internal/codec"
 	"tidewell.dev/homeport/internal/core/shard/apply"
+	"tidewell.dev/homeport/internal/core/shard/schema"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
@@ -66,4 +68,20 @@ func TestAStepSeesTheDeletesOfClientsAndOfItsOwnReplays(t *testing.T) {
 			t.Errorf("the step says %v, and should have replayed %d", made, want)
 		}
 	}
+}
+
+func TestAMemoForgetsWhatIsWritten(t *testing.T) {
+	l := startLone(t, pb.East, 1<<20)
+	l.inOneBatch(func(c *apply.Change) {
+		c.BeginMemo()
+		defer c.EndMemo()
+		record, watch := c.Record("acme", "order"), c.Named(schema.Watches, "acme")
+		for open := range uint64(3) {
+			c.Set(record, []byte{byte(open)})
+			c.Set(watch, codec.Encode(&shardpb.Watch{Open: open + 1}))
+			if value, w := c.Get(record), c.WatchOf("acme"); value[0] != byte(open) || w.Open != open+1 {
+				t.Errorf("after write %d it reads %v and %v", open, value, w)
+			}
+		}
+	})
 }

@@ -4,6 +4,10 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"tidewell.dev/homeport/internal/machine"
+	"tidewell.dev/homeport/internal/machine/sim"
+	"tidewell.dev/homeport/internal/release"
 )
 
 // keepBusy writes to every group for a while, and returns how many leaders were elected meanwhile.
@@ -110,5 +114,24 @@ func TestASuccessorThatLaterBecomesSlowGivesWayToo(t *testing.T) {
 		if l.status.Leading {
 			t.Errorf("%s still leads group %d", successor.name, id)
 		}
+	}
+}
+
+func TestALeaderKnowsWhatItsFullestFollowerHasToSpare(t *testing.T) {
+	c := running(t, 3, 1)
+	for _, n := range c.nodes {
+		n.host.RecordLevel(release.Rolling, func(error) {})
+	}
+	c.Run(time.Second)
+	leader := c.leader(0).node.host
+	if spare := leader.SpareCores(); spare != 1 {
+		t.Fatalf("an idle cell has %v cores to spare", spare)
+	}
+	busy, spent := c.node("c").m, time.Duration(0)
+	busy.Processor = &sim.Processor{Spent: func() time.Duration { return spent }}
+	machine.Every(busy, 4*time.Millisecond, func() { spent += 3 * time.Millisecond })
+	c.Run(2 * time.Second)
+	if spare := leader.SpareCores(); spare < 0.1 || spare > 0.7 {
+		t.Errorf("beside a follower that has %v, it counts on %v", busy.Spare(), spare)
 	}
 }
