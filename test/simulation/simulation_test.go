@@ -116,7 +116,7 @@ func TestSeedsWithConsumers(t *testing.T) {
 func TestSeedsWithConsumersOfEvents(t *testing.T) {
 	var list []uint64
 	for i := range max(*seeds/20, 1) {
-		for _, kind := range []uint64{0, firstStorySeed, firstUpgradeSeed + firstBulkSeed} {
+		for _, kind := range []uint64{deletingSeeds, firstStorySeed, firstUpgradeSeed + firstBulkSeed} {
 			list = append(list, firstFeedSeed+eventSeeds+kind+*from+i)
 		}
 	}
