@@ -204,7 +204,9 @@ func TestIndexesWaitForTheUpgrade(t *testing.T) {
 	creation := Creation("newco", East)
 	creation.GetCreateTenant().Indexes = []*pb.NamedIndex{{Name: "x", Definition: &pb.IndexDefinition{Fields: []string{"/x"}}}}
 	for _, request := range []*pb.Request{define("seats", false, "/seat"), drop("seats"), query("seats"), creation} {
-		c.Expect(pb.Code_CODE_CONFLICT, East, request)
+		for _, n := range c.Nodes[East] {
+			Equal(c, "the refusal", c.DoAt(n, request.CloneVT()).GetError().GetCode(), pb.Code_CODE_CONFLICT)
+		}
 	}
 	c.Upgrade()
 	c.Insist(West, define("seats", false, "/seat"), "")

@@ -10,6 +10,7 @@ import (
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 	"tidewell.dev/homeport/internal/core/storage"
 	"tidewell.dev/homeport/internal/index"
+	"tidewell.dev/homeport/internal/release"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
@@ -18,6 +19,10 @@ import (
 // Unless the store stands still, a row may name a record that has just gone. The caller then finds that the tenant has been
 // written, and reads again. So such a row is an error only at one moment.
 func (r *Reading) pageOfIndex(q *pb.ListRequest, from storage.Reader, moment string) (*pb.ListResponse, *pb.Error) {
+	if !r.Allows(release.Rolling) { // The loop then says why, as it does for any request of a later feature level.
+		r.answer = Unfit
+		return nil, r.shard.NotCaughtUp()
+	}
 	source := r.Apart()
 	source.From = from
 	defer func() { r.Check(source.Err) }()
