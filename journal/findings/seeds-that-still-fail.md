@@ -18,3 +18,13 @@ Three more failed on `af4c072f`:
 | 153677100196 | Lag is understated: [bug 1560](../bugs/1560-lag-left-out-what-former-machines-wrote.md), since fixed |
 | 395 | West does not settle. One original and two copies on empty disks are left of it, and each copy finds all three founders silent. The cause is not traced |
 | 160677100106 | West's rejoin does not end. Replicas that restarted wait for two nodes, with `voters_missing`. The cause is not traced |
+
+Both take other courses since the nodes judge their health, and pass. That shows nothing about their causes.
+
+Two kept seeds failed on `b17f8949`, and took other courses a few commits later. In each, a region went back to old disks of different moments, and the node that then led had damage.
+Its snapshot replaced the other two replicas, so all three lacked the same values and said so. We believe that no disk had a sound copy, which the simulator does not mean to cause, but did not establish it.
+
+| Seed | Complaint |
+|---|---|
+| 1021010250 | One value of a shard in West stays lost, so `digest` is never answered |
+| 1061003835 | Two values of East's directory stay lost |
