@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"os"
 	"os/exec"
+	"regexp"
 	"strings"
 	"testing"
 
@@ -16,12 +17,12 @@ func checkFollowing(t *testing.T, c *harness.Cluster) {
 	first := startFollower(t, c, "--region", "east")
 	first.sees("reset   followed seq 0")
 	homeport(t, c, "put", "followed", "a", "1")
-	first.sees("seq 1: put a")
+	first.sees(`seq 1: put a, at \S+ \S+ by bootstrap`)
 	cursor := first.interrupt()
 
 	homeport(t, c, "put", "followed", "b", "2")
 	second := startFollower(t, c, "--region", "west", "--cursor", cursor)
-	second.sees("seq 2: put b")
+	second.sees(`seq 2: put b, at \S+ \S+ by bootstrap`)
 	second.interrupt()
 }
 
@@ -43,10 +44,11 @@ func startFollower(t *testing.T, c *harness.Cluster, flags ...string) *follower 
 	return f
 }
 
+// sees demands that the next line ends in a match of a regular expression.
 func (f *follower) sees(ending string) {
 	f.Helper()
 	f.screen.Scan()
-	if !strings.HasSuffix(f.screen.Text(), ending) {
+	if !regexp.MustCompile(ending + "$").MatchString(f.screen.Text()) {
 		f.Fatalf("the follower printed %q, and not %q", f.screen.Text(), ending)
 	}
 }
