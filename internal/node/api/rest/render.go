@@ -5,6 +5,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"unicode/utf8"
 
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
@@ -108,8 +109,8 @@ func appendMessage(b []byte, message protoreflect.Message) []byte {
 func appendRecord(b []byte, r *pb.Record) []byte {
 	b = appendString(append(b, `{"key":`...), r.Key)
 	b = append(append(b, `,"value":`...), r.Value...)
-	b = appendString(append(b, `,"etag":`...), quoteETag(r.Etag))
-	return append(b, '}')
+	b = appendEscaped(append(b, `,"etag":"\"`...), r.Etag)
+	return append(b, `\""}`...)
 }
 
 func appendMembers(b []byte, message protoreflect.Message) []byte {
@@ -193,10 +194,17 @@ func appendName(b []byte, name string) []byte {
 	return append(append(append(appendComma(b), '"'), name...), '"', ':')
 }
 
-func appendString(b []byte, s string) []byte {
+func appendString(b []byte, s string) []byte { return append(appendEscaped(append(b, '"'), s), '"') }
+
+// appendEscaped appends what stands between the quotes of a string.
+func appendEscaped(b []byte, s string) []byte {
 	const hex = "0123456789abcdef"
-	b = append(b, '"')
-	for _, c := range []byte(strings.ToValidUTF8(s, "\uFFFD")) {
+	plain := 0
+	for plain < len(s) && ' ' <= s[plain] && s[plain] < utf8.RuneSelf && s[plain] != '"' && s[plain] != '\\' {
+		plain++
+	}
+	b = append(b, s[:plain]...)
+	for _, c := range []byte(strings.ToValidUTF8(s[plain:], "\uFFFD")) {
 		switch {
 		case c == '"' || c == '\\':
 			b = append(b, '\\', c)
@@ -206,7 +214,7 @@ func appendString(b []byte, s string) []byte {
 			b = append(b, c)
 		}
 	}
-	return append(b, '"')
+	return b
 }
 
 // extend adds a member to the object at the end of b. An empty value is null.
