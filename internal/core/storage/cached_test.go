@@ -171,6 +171,14 @@ func TestAReadThatIsOvertakenBringsNothingBack(t *testing.T) {
 	}
 }
 
+// No memtable has the key, so none has a value to say that it was dropped.
+func TestAReadOfASavedKeyThatADropOvertakesBringsNothingBack(t *testing.T) {
+	s := newShop(t, 5)
+	_, err := new(Unpacking).Get(s.space, record(0), &overtaken{change: func() { s.drop(everything) }})
+	must(t, err)
+	s.readOften(s.space, s.model, 5)
+}
+
 func TestAScanShowsNoValueThatWasCachedSinceItBegan(t *testing.T) {
 	const records = 20
 	for _, unpacks := range []bool{false, true} {

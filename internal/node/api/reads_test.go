@@ -113,7 +113,11 @@ func TestOneTenantsLargeReadsDoNotHoldUpItsBatch(t *testing.T) {
 			return record([]byte("1"))
 		}
 		if hogReads.Add(1) > 1 {
-			<-neighbourServed
+			select {
+			case <-neighbourServed:
+			case <-time.After(30 * time.Second):
+				t.Error("the neighbour waited for the second large read")
+			}
 		}
 		return large.CloneVT()
 	}))
