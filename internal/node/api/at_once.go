@@ -19,7 +19,7 @@ import (
 //
 //   - while other reads wait at the gate, memory is short, or the stream's answers pile up;
 //   - once a read has turned out slow or bulky;
-//   - once the turn has had its time, if the stream's next message is waiting.
+//   - once the turn has had its time, if the stream's next messages have waited for too long (exchange.nextTurn).
 //
 // A read that is refused, that may wait for the disk, or that the replica here cannot answer yet, is also admitted.
 // So no refusal is made here.
@@ -72,8 +72,8 @@ func (s *Server) endAtOnce(turn *gate.Turn) {
 }
 
 // mayTry reports whether a request is brief, needs no disk, and would be admitted if there were memory for it.
-func (s *Server) mayTry(caller *pb.Credential, request *pb.Request) bool {
-	return isBrief(request) && s.permit(caller, request) == nil && validate.Request(request) == nil && !s.mayAwaitDisk(request)
+func (s *Server) mayTry(caller *pb.Credential, request *pb.Request, wary bool) bool {
+	return isBrief(request) && s.permit(caller, request) == nil && validate.Request(request) == nil && !s.mayAwaitDisk(request, wary)
 }
 
 // attempt is one caller's reads of one message, as they are tried. It is pooled and not each stream's, so that it stays
@@ -94,6 +94,7 @@ type trying struct {
 	stream  *exchange
 	caller  *pb.Credential
 	recheck bool // as in a batch
+	wary    bool // a turn of the stream was slow lately, perhaps for the disk
 
 	arrived, now machine.Instant
 	bytesLeft    int
@@ -124,7 +125,7 @@ func (e *exchange) readAtOnce(group callerGroup, arrived machine.Instant) *batch
 	a := attempts.Get().(*attempt)
 	defer attempts.Put(a)
 	a.trying = trying{stream: e, caller: group.caller, recheck: e.rechecks(group.caller), arrived: arrived}
-	a.rest = group.encoded
+	a.rest, a.wary = group.encoded, arrived < e.slowUntil
 	a.readForATurn()
 	for a.hasMore() && a.usedUp && !a.hog.found && e.nextTurn() {
 		e.payFor(group.caller)
@@ -143,7 +144,7 @@ func (a *attempt) hasRoom() bool { return a.now.Sub(a.stream.turnBegan) < turnTi
 func (a *attempt) readForATurn() {
 	e, s := a.stream, a.stream.server
 	a.now, a.bytesLeft, a.usedUp = s.now(), mostQueuedBytes-e.queuedBytes(), false
-	if e.turnBegan < e.slowUntil || !a.hasRoom() || s.thaw.Over(e.unfrozenPeriod) || !s.beginAtOnce(e.turn) {
+	if !a.hasRoom() || s.thaw.Over(e.unfrozenPeriod) || !s.beginAtOnce(e.turn) {
 		return
 	}
 	defer s.endAtOnce(e.turn)
@@ -169,7 +170,7 @@ func (a *attempt) decodeRun() {
 	a.requests, a.encoded, a.taken = a.requests[:0], a.encoded[:0], 0
 	for i, bytes := range run {
 		kept = append(kept, bytes...)
-		if request := a.rooms[i].Decode(kept[len(kept)-len(bytes):]); request != nil && a.stream.server.mayTry(a.caller, request) {
+		if request := a.rooms[i].Decode(kept[len(kept)-len(bytes):]); request != nil && a.stream.server.mayTry(a.caller, request, a.wary) {
 			a.requests, a.encoded = append(a.requests, request), append(a.encoded, bytes)
 		} else {
 			a.untried = append(a.untried, bytes)

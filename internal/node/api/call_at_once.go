@@ -18,7 +18,7 @@ type loneAttempt struct {
 
 // callAtOnce tries a lone request if that is a brief read. A bulky answer is left for its quota account to pay for.
 func (s *Server) callAtOnce(l *lone, deliver func(*pb.Response)) (a loneAttempt) {
-	if s.reader == nil || l.request == nil || !s.mayTry(l.caller, l.request) || !s.beginAtOnce(l.turn) {
+	if s.reader == nil || l.request == nil || !s.mayTry(l.caller, l.request, false) || !s.beginAtOnce(l.turn) {
 		return a
 	}
 	began, size := s.now(), 0

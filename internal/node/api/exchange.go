@@ -50,8 +50,11 @@ type exchange struct {
 
 	// These belong to the goroutine that receives.
 	readBatches, writeBatches periodCount
-	turnBegan                 machine.Instant
-	slowUntil                 machine.Instant // until when it leaves all reads to other goroutines
+	// behindSince is when a turn first found the next message waiting, or zero if the last that looked did not.
+	behindSince machine.Instant
+	wroteAt     machine.Instant
+	turnBegan   machine.Instant
+	slowUntil   machine.Instant // until when it leaves to other goroutines the reads that may need the disk
 
 	// sending is held while a message is taken from the queue and sent.
 	sending sync.Mutex

@@ -114,9 +114,13 @@ func (e *exchange) submit(m message) {
 		e.server.readers.noteBatch(&e.readBatches, arrived)
 	} else {
 		e.server.writers.noteBatch(&e.writeBatches, arrived)
+		e.wroteAt = arrived
 	}
 	if _, plain := e.wire.(*frameWire); plain && onlyReads {
 		e.attend()
+	}
+	if arrived.Sub(e.turnBegan) > catchUpTime/2 { // It has been idle, or paused.
+		e.behindSince = 0
 	}
 	e.turnBegan = arrived
 	for _, b := range m.batches {
@@ -147,11 +151,11 @@ func (e *exchange) attend() {
 	e.attended = true
 }
 
-// nextTurn sends the answers so far and waits for another turn, unless the stream's next message would wait for that.
+// nextTurn sends the answers so far and waits for another turn, unless the stream's next message may not wait for that.
 // It reports whether it did.
 func (e *exchange) nextTurn() bool {
 	plain, is := e.wire.(*frameWire)
-	if !is || !e.attended || plain.moreHasArrived() {
+	if !is || !e.attended || !e.mayKeepWaiting(plain.moreHasArrived()) {
 		return false
 	}
 	e.noteIfSlow()
@@ -160,6 +164,26 @@ func (e *exchange) nextTurn() bool {
 	began := e.from.Begin(e.turn)
 	e.turnBegan = e.server.now()
 	return began
+}
+
+// A stream that has brought no write for readOnlyTime may fall behind for catchUpTime before its reads are spread over
+// other goroutines. Any pause of the machine leaves it behind for a moment, and one goroutine catches up more cheaply.
+const (
+	readOnlyTime = time.Second
+	catchUpTime  = 10 * turnTime
+)
+
+// mayKeepWaiting takes whether the stream's next message has begun to arrive.
+func (e *exchange) mayKeepWaiting(behind bool) bool {
+	now := e.server.now()
+	switch {
+	case !behind:
+		e.behindSince = 0
+		return true
+	case e.behindSince == 0:
+		e.behindSince = now
+	}
+	return now.Sub(e.behindSince) < catchUpTime && (e.wroteAt == 0 || now.Sub(e.wroteAt) > readOnlyTime)
 }
 
 // start gives a batch what is left of the stream's turn.

@@ -32,9 +32,12 @@ type diskWait struct {
 	bytes   int64
 }
 
-// mayAwaitDisk reports whether a read should be prefetched.
-func (s *Server) mayAwaitDisk(request *pb.Request) bool {
-	return s.prefetcher != nil && s.prefetcher.ReadsDisk() && !s.prefetcher.InMemory(request)
+// mayAwaitDisk reports whether a read should be left to a task. One that is wary fears the disk though few reads need it.
+func (s *Server) mayAwaitDisk(request *pb.Request, wary bool) bool {
+	if s.prefetcher == nil {
+		return wary
+	}
+	return (wary || s.prefetcher.ReadsDisk()) && !s.prefetcher.InMemory(request)
 }
 
 // prefetch asks the disk for what the task's next reads will need. It reports whether they must wait for awaitDisk.
