@@ -53,3 +53,82 @@ A read [is tried where it arrives](../../internal/node/api/at_once.go), and is a
 
 Skipping the reservation changes no verdict: it is skipped only while under a quarter of the callers' memory is held, and then every small one succeeds. The answers are charged to the connection, up to 128 KiB.
 A bulky answer is charged to its tenant after all, and that tenant's other reads become a task of their own.
+
+| When | Then |
+|---|---|
+| The turn has had its millisecond | The answers so far are sent, and the stream takes another turn. If its next message is waiting, the rest become a task: at once if it carries writes, and otherwise after 10 ms |
+| Reads are missing the kernel's cache, or a turn was slow lately | Only gets of records that are in memory are tried. They no longer wait for their batch's disk, at the price of a second packet |
+| Other reads wait at the gate, or memory is short | All are admitted, as before |
+
+## Plain HTTP
+
+A get is tried at once too. [Package lean](../../internal/node/api/lean) now parses a head itself, into pooled memory, and the fuzz test that compares it with `net/http` is unchanged.
+The routes and their checks are the same code for both servers, and puts gain the cheaper parsing as well.
+
+The gate counted as crowded whenever 16 goroutines waited, so with 64 connections every get yielded with its slot and went through the fair queue. It now also asks whether they have a millisecond of work for each thread.
+**That was not timed apart, and the second set below shows no gain from it.**
+
+## Results
+
+Both sets ran on 32 virtual cores of an AMD EPYC, old and new in turn, with two trials side by side on separate cores. No answer was wrong.
+
+```sh
+cell="benchmarks/cell/run -memory 4GiB -tenants 10000 -records 400000 -seconds 8"
+$cell -rate 600000 get; $cell -rate 60000 list             # 16 cores each
+$cell -seconds 5 peak-reads                                # 20 cores
+go run ./benchmarks/interfaces -for 4s -only '^get by 64, HTTP$' bin/homeport    # 8 cores
+```
+
+**Each change by itself,** with one generator. The host disturbed the first run of the first row.
+
+| | A get, µs | A list of 20, µs | Cores for the peak's reads | HTTP gets a second, thousands |
+|---|---|---|---|---|
+| Before | 9.4, 8.0, 7.5 | 121, 81, 74 | 3.58, 3.41, 3.18 | 23.5, 24.3, 24.9 |
+| The table, with records unpacked | 6.7, 6.3, 6.6 | 56, 54, 50 | | |
+| And reads at once, with lookups that overlap, and the parser | 5.9, 5.6, 5.5 | 63, 52, 51 | 2.54, 2.25, 2.26 | 34.8, 38.1, 40.0 |
+
+**Against `af4c072f`,** each with its own client, after further turns, the views' lookahead and the gate. It includes other changes of this release. **The host was busy:** its cores waited 14 to 89 s in five runs, and 582 s in the first new one.
+Neither build kept up with 600,000 gets a second.
+
+| | A get, µs | A list of 20, µs | Cores for the peak's reads | HTTP gets a second, thousands |
+|---|---|---|---|---|
+| `af4c072f` | 9.9, 11.7, 9.5 | 114, 101, 91 | 3.74, 3.76, 3.80 | 21.2, 22.2, 21.6 |
+| New | 11.9, 6.6, 6.4 | 106 with 16% missed, 65, 65 | 3.11, 3.01, 3.17 | 19.6, 29.5, 33.4 |
+| New, with the old client | 7.1, 5.9, 6.0 | 70, 62, 63 | | |
+| Medians, new over old | 0.67 | 0.65 | 0.83 | 1.37 |
+| The target | 0.4: **missed** | 0.65: at the edge | lower: met | 2: **missed** |
+
+A profile of the worst run had two fifths of a follower's time in tasks, and seven tenths for lists. Each pause of the host made a turn look slow, or left the next message waiting, and reads then went the dearer way.
+The first two rows of the table above came of that. They were tried only on four crowded cores, twice in turn at half these rates: tasks took 0 and 14% of gets' time before and none after, and 6 and 40% of lists' before and 9 and 13% after.
+
+## Where the rest goes
+
+A get at 5.5 µs, in the first set:
+
+| | µs | |
+|---|---|---|
+| Six nodes that do nothing | 1.2 | By arithmetic: a leader, which serves no reads, took 0.12 of a core |
+| Not in Go's profile | about 1 | Probably the runtime's monitor, and waking a virtual core for each batch. Not traced |
+| Sending and receiving | 0.7 | Two thirds of it is the kernel's |
+| The record | 0.7 | Over half is misses. In a run this short, many reads are the first of their record |
+| The tenant, the checks, the token and the ETag | 0.7 | |
+| Looking ahead | 0.4 | Most is in the prefetch instructions themselves, which we take for walks of the page tables |
+| Encoding; decoding | 0.4; 0.2 | |
+| Tasks | 0.3 | |
+
+The target is 3 µs, and the first three rows alone are 2.9. So it needs cheaper idling and fewer batches, and no work on a read can reach it.
+Of an HTTP get at the node, 38% is system calls, nearly all of it the write that wakes the caller, and 6% is the read itself. `ServeMux` takes 3 to 6%, and seventeen readings of the clock 2 to 4%. Nothing else stands out.
+
+## Wrong guesses
+
+- *That the experiment's 0.36 would carry over.* It counted only followers, in batches of 400, with the table filled beforehand. The benchmark counts six nodes, in batches of at most 96, from a cold start.
+- *That falling back to tasks would be rare.* On a busy machine it was half of all reads, twice over, for the two reasons above.
+- *That reads at once would help lists.* Admission is a small part of one. The table is their whole gain.
+
+## Not built
+
+- An encoder that writes a get straight to the frame. By the profile it would save under a tenth, for a second path.
+- A cache of whole pages. The busiest tenants are written many times a second, so it would help only a benchmark with no writes.
+- Entries made by writes, for records that nobody has read. They would spare this benchmark its first reads, and cost all six copies a miss of the processor's cache for each write.
+
+**Not measured:** what writing through costs a write, documents of 50 KB, pages of 1,000, and data that outgrows memory.
