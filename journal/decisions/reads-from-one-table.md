@@ -99,7 +99,7 @@ Neither build kept up with 600,000 gets a second.
 | The target | 0.4: **missed** | 0.65: at the edge | lower: met | 2: **missed** |
 
 A profile of the worst run had two fifths of a follower's time in tasks, and seven tenths for lists. Each pause of the host made a turn look slow, or left the next message waiting, and reads then went the dearer way.
-The first two rows of the table above came of that. They were tried only on four crowded cores, twice in turn at half these rates: tasks took 0 and 14% of gets' time before and none after, and 6 and 40% of lists' before and 9 and 13% after.
+The 10 ms of patience came of that, as did trying hot records after a slow turn. Both were tried only on four crowded cores, twice in turn at half these rates: tasks took 0 and 14% of gets' time before and none after, and 6 and 40% of lists' before and 9 and 13% after.
 
 ## Where the rest goes
 
@@ -117,12 +117,12 @@ A get at 5.5 µs, in the first set:
 | Tasks | 0.3 | |
 
 The target is 3 µs, and the first three rows alone are 2.9. So it needs cheaper idling and fewer batches, and no work on a read can reach it.
-Of an HTTP get at the node, 38% is system calls, nearly all of it the write that wakes the caller, and 6% is the read itself. `ServeMux` takes 3 to 6%, and seventeen readings of the clock 2 to 4%. Nothing else stands out.
+Of an HTTP get at the node, 38% is system calls, nearly all of it the write that wakes the caller, and 6% is the read itself. `ServeMux` takes 3 to 6%, and readings of the clock 2 to 4%. Nothing else stands out.
 
 ## Wrong guesses
 
 - *That the experiment's 0.36 would carry over.* It counted only followers, in batches of 400, with the table filled beforehand. The benchmark counts six nodes, in batches of at most 96, from a cold start.
-- *That falling back to tasks would be rare.* On a busy machine it was half of all reads, twice over, for the two reasons above.
+- *That falling back to tasks would be rare.* On a busy machine it was up to half of all reads, first because a batch outlasted its turn, and then because of pauses.
 - *That reads at once would help lists.* Admission is a small part of one. The table is their whole gain.
 
 ## Not built
