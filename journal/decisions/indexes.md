@@ -36,6 +36,26 @@ The simulator's seeds from 7,000,000 define, drop and read four indexes under ev
   And it knew a snapshot's page by its cursor alone, which two queries may share.
 - Twelve bugs are planted in `test/mutants/indexes_test.go`. One survived at first: the story asked just after a cut, when the request is refused for another reason.
 
+## Speed
+
+`go run ./benchmarks/indexes -for 2s bin/homeport`, on 20 cores of an AMD EPYC that ran nothing else: six nodes, 200,000 orders of about 500 bytes, all in memory,
+through the Go client. The ranges are of six runs, three at 5f53c3c6 and three with records fetched together, which changed nothing here.
+
+| What | Measured | Goal |
+|---|---|---|
+| The newest 50 open orders, p50 | 0.33 to 0.44 ms, 1.09 to 1.13 times a list of 50 | Twice a list |
+| The nodes' CPU for a put with two indexes, at 10,000 a second | 1.05 to 1.26 times one with none. Much of either is the fixed cost of so low a rate | 1.5 times |
+| A build | 71,000 to 114,000 records a second | 100,000. **Mostly missed** |
+| A neighbour's write p99 meanwhile | 15 to 22 ms, and 3 to 4 ms before | 1.5 times. **Missed** |
+
+Those runs came before background work began to follow a cell's spare cores. The following figures are from four crowded cores.
+
+- The first build made 8,000 to 10,000 records a second. Admission had counted each step as 2,048 entries of a backlog. Counted as 128, it made 38,000 to 46,000.
+- A step of 512 records takes one replica about 2 ms, and 6 ms at p99 (`BenchmarkIndexBuild`). Half of that is to decompress and scan the documents.
+- Steps of 128 records cut the rate to about a third, and did not clearly shorten the neighbour's wait. So the cause of that wait is not known. Try next to have the leader work a step's
+  rows out in a reader, so that applying only checks that those records are unchanged.
+- Clearing an index took quadratic time, since each step began at its first row and passed over all that had been removed. A cursor halved that benchmark's whole time.
+
 ## What is left
 
 - **Expiry** is not built, and `"expire"` is refused as an unknown field. The sweep is simple: the leader finds tenants whose first row is due, and a step deletes those
