@@ -54,6 +54,23 @@ counters through two frozen nodes, a frozen region and a killed one. No call fai
 These are the best of 15 runs on a busy machine. msgspec is quickest, but refuses a document with half a surrogate pair, which Homeport stores. TypeScript looks for a long numeral with one regular expression, and
 only then parses with a reviver. Its first encoder had a replacer, and its `put` was a commit of one operation. Such a put of 2,000 lines took 1.52 times undici's time, and about the same as undici's once both were changed. We did not time the two apart.
 
+We tried the same look-ahead in Python. It cut the 2,000 lines from 1,536 to 1,387 µs, but took a document of UUIDs from 1,211 to 1,434, and one of text from 459 to 712. So Python has none.
+
+## What a call costs
+
+The aim was at most 1.2 times the bare library's time. `make sdk-bench` makes each call and the same bare request in turn, and divides their medians. These are the ranges of three runs on two cores of a crowded machine,
+which also carried the cluster. They need repeating on a quiet one, so the manual claims none.
+
+| Call | `Client`, beside httpx | `AsyncClient` | TypeScript, beside undici |
+|---|---|---|---|
+| Put 5 order lines | 0.98 to 1.02 | 0.98 to 1.01 | 0.96 to 1.01 |
+| Get them | 1.02 to 1.05 | 1.01 to 1.03 | 0.99 to 1.01 |
+| Put 2,000 lines | 0.99 to 1.06 | 0.99 to 1.06 | 1.02 to 1.11 |
+| Get them | 1.07 to **1.24** | 1.18 to **1.24** | 1.14 to 1.16 |
+| A page of 100 orders | 1.19 to **1.22** | 1.13 to 1.16 | 1.11 to 1.14 |
+
+Python misses on large answers that are full of fractions, where each costs a call of the hook. That get was 1.56 in the first version.
+
 ## Can the scenarios fail?
 
 `test/mutants` plants bugs only in Go. So we planted seven in both clients once, by script, and each failed a scenario for `Client`, `AsyncClient` and TypeScript: ignore the span; let either region speak for an earlier write; forget
@@ -63,6 +80,6 @@ The scenarios' first run found [bug 1740](../bugs/1740-a-refused-write-ended-as-
 
 ## Left to do
 
-- `examples/ordering` still has its own client, since it must run with nothing installed.
+- `examples/ordering` still has a client of its own, which the package could replace.
 - Nobody who had read only the README and the tutorial has yet built a service on either client.
 - A Python consumer of the feed cannot pass a document that is nested 1,000 deep.
