@@ -2,6 +2,7 @@ package shard
 
 import (
 	"cmp"
+	"os"
 	"slices"
 	"strings"
 
@@ -26,13 +27,15 @@ const (
 	reviewBytes = 128 << 10
 )
 
+var noTraining = os.Getenv("HP_NO_TRAINING") != ""
+
 // review names the record around which a tenant's documents are to be looked at.
 type review struct{ tenant, key string }
 
 // noteReview follows each write that this region accepts. It changes nothing that replicas must agree on.
 func (c *change) noteReview(e *shardpb.Entry) {
 	due := e.Seq >= firstReview && (e.Seq&(e.Seq-1) == 0 || e.Seq%reviewGap == 0)
-	if !due || !c.leading || len(e.Ops) == 0 {
+	if noTraining || !due || !c.leading || len(e.Ops) == 0 {
 		return
 	}
 	t := c.current(e.Tenant)

@@ -87,6 +87,7 @@ func (p *Process) Spare() float64       { return threads.Spare() }
 func (p *Process) Log() *slog.Logger    { return p.config.Log }
 
 func (p *Process) Observe(stage machine.Stage, took time.Duration) {
+	countStage(stage, took)
 	p.loop.metrics.stages[stage].Observe(took.Seconds())
 }
 

@@ -11,7 +11,9 @@ package threads
 import (
 	"context"
 	"math"
+	"os"
 	"runtime"
+	"strconv"
 	"time"
 
 	"tidewell.dev/homeport/internal/system/usage"
@@ -32,6 +34,9 @@ const (
 // more than [Limit] but on a two-core machine. It calls resize with each new limit.
 func Govern(ctx context.Context, least int, resize func(processors int)) {
 	defer func() { runtime.GOMAXPROCS(Limit()) }()
+	if n, err := strconv.Atoi(os.Getenv("HP_THREADS")); err == nil {
+		least = n
+	}
 	g, asked := newGovernor(least, Limit(), countCores()), time.Now()
 	var slack gauge
 	for began, spent := time.Now(), usage.CPU(); ctx.Err() == nil; {

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"cmp"
+	"os"
 	"slices"
 
 	"tidewell.dev/homeport/internal/codec"
@@ -48,8 +49,13 @@ type checkpointer struct {
 // written for each change. A small node needs its memory for the index. A larger one gives checkpoints a third of what
 // it has beyond that, up to about where cutting the log back would call for them anyway (retire.go).
 func unsavedShare(memoryBytes int64) int {
+	if noSaves {
+		return 3 << 30
+	}
 	return int(min(max(memoryBytes/16, (memoryBytes-512<<20)/3), 160<<20))
 }
+
+var noSaves = os.Getenv("HP_NO_SAVES") != ""
 
 // checkpoint is where a replica's last one was made.
 type checkpoint struct {
@@ -175,7 +181,7 @@ func (h *Host) saveStale() {
 	stale := slices.DeleteFunc(slices.Clone(h.sorted), func(g *Group) bool {
 		return h.now <= g.checkpointer.sealed.at+longest || g.checkpointer.unsealed() == 0
 	})
-	if len(stale) > 0 && h.saves == 0 {
+	if !noSaves && len(stale) > 0 && h.saves == 0 {
 		h.save(slices.MinFunc(stale, func(a, b *Group) int {
 			return cmp.Compare(a.checkpointer.sealed.at, b.checkpointer.sealed.at)
 		}))

@@ -25,7 +25,7 @@ func (h *Host) retireSegments() {
 	if purged := h.logs.PurgedThrough(); h.logs.FirstSegment() <= purged && purged < h.logs.Written().Segment {
 		surplus, due = max(surplus, purged), true
 	}
-	if !due || h.retiring {
+	if noSaves || !due || h.retiring {
 		return
 	}
 	through := surplus
