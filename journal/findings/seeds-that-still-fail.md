@@ -28,3 +28,5 @@ Its snapshot replaced the other two replicas, so all three lacked the same value
 |---|---|
 | 1021010250 | One value of a shard in West stays lost, so `digest` is never answered |
 | 1061003835 | Two values of East's directory stay lost |
+
+Seed 11000013 failed on `64c65d0f`, where West's copy of its own log ended in one more expiry than East's. The two are read one after the other, so we take that for a race of the check.
