@@ -748,6 +748,7 @@ what that cost, which test shows it and who found it.
 - [1561. Every start raised `link_down`](bugs/1561-every-start-raised-link-down.md)
 - [1562. A stall just after the founding needs `recover`](bugs/1562-a-stall-just-after-the-founding-needs-recover.md)
 - [1600. A leader answered a query before the upgrade was finished](bugs/1600-a-leader-answered-a-query-before-the-upgrade.md)
+- [1601. A rival takeover lost an index](bugs/1601-a-rival-takeover-lost-an-index.md)
 - [1660. A new CPU limit was ignored](bugs/1660-a-new-cpu-limit-was-ignored.md)
 - [1313. A node that nobody could dial held up repairs](bugs/1313-an-undialable-node-held-up-repairs.md)
 - [1314. One follower's slow disk slowed reads with a token](bugs/1314-one-slow-disk-slowed-reads.md)

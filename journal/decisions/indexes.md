@@ -32,9 +32,11 @@ rehearses the real replay.
 The simulator's seeds from 7,000,000 define, drop and read four indexes under every fault. The checker's model sorts decoded values, and shares no code with the rows.
 
 - A follower that had not yet applied a definition said that there was no such index, and the quick path of reads skipped the check of the feature level. Such a refusal now asks the leader.
+- Seed 507000041: a survivor defined an index alone, which is safe, and an operator then let the other region take over in turn. The index was gone without a word.
+  The winner now defines it again when the stranded entry arrives (bug 1601).
 - Every other failure was the checker's. It took a plain write to have no guard, so a stranded one that a unique index refuses for now seemed to have the conflict `earlier` without cause.
   And it knew a snapshot's page by its cursor alone, which two queries may share.
-- Twelve bugs are planted in `test/mutants/indexes_test.go`. One survived at first: the story asked just after a cut, when the request is refused for another reason.
+- Thirteen bugs are planted in `test/mutants/indexes_test.go`. One survived at first: the story asked just after a cut, when the request is refused for another reason.
 
 ## Speed
 
@@ -66,4 +68,5 @@ Those runs came before background work began to follow a cell's spare cores. The
 - A query and a build fetch their records from the disk together, as lists do. No cold index has been timed.
 - A write over a lost record holds its shard for as long as the scan of the tenant's indexes takes.
 - An entry with rows that all three replicas lose cannot be rebuilt from its command, as a plain one may be. It takes the way of any other lost entry.
+- After rival takeovers, an index that the loser dropped alone is back, and a tenant that it created alone is replayed without its indexes.
 - A definition that only lost disks had is not recovered from them. That takes a survivor that defined it alone, or the loss of both regions.

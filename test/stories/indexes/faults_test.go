@@ -75,6 +75,27 @@ func TestTheSurvivorFinishesABuildWhoseStepsWereStranded(t *testing.T) {
 	wantScan(c, "seats")
 }
 
+func TestARivalTakeoverKeepsWhatTheFirstSurvivorDefined(t *testing.T) {
+	c := TwoSitesWithATenantEach(t)
+	seatMany(c, 50)
+	c.Converge()
+	c.Sever()
+	c.Freeze(East)
+	epochs := c.TakeOverOnADate(West, NewYear(2030), nil)
+	for _, request := range []*pb.Request{define("seats", true, "/seat"), define("dropped", false, "/seat"), drop("dropped")} {
+		c.Must(West, request)
+	}
+	c.Freeze(West)
+	c.TakeOverOnADate(East, NewYear(2030), epochs)
+	Equal(c, "the indexes in East", len(c.Tenant(East, "acme").Indexes), 0)
+	c.Thaw(West)
+	c.Heal()
+	c.Converge()
+	Equal(c, "the owner", c.Tenant(East, "acme").Owner, East)
+	wantScan(c, "seats")
+	Equal(c, "the indexes", len(c.Tenant(West, "acme").Indexes), 1)
+}
+
 func TestABuildAndADropGoOnAfterAMove(t *testing.T) {
 	c := shop(t, inSmallSteps)
 	seatMany(c, 900)

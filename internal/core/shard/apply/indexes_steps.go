@@ -2,6 +2,7 @@ package apply
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -54,13 +55,13 @@ func (w *indexWriter) set(c *Change, r *shardpb.SetIndex) Result {
 	was := keyspace.IndexNamed(c.IndexesOf(r.Tenant), r.Name)
 	switch {
 	case r.Definition == nil && was != nil:
-		dropped := &shardpb.Index{Id: was.Id, Clearing: true}
-		w.append(c, r.Tenant, &shardpb.Indexing{Was: was, Now: dropped, Defines: true}, nil)
-		w.advance(c, r.Tenant, dropped, r.Step)
+		w.advance(c, r.Tenant, w.drop(c, r.Tenant, was), r.Step)
 	case r.Definition != nil && was == nil:
-		if refusal := w.define(c, r); refusal != nil {
+		x := &shardpb.Index{Name: r.Name, Definition: r.Definition}
+		if refusal := w.define(c, r.Tenant, x); refusal != nil {
 			return Refused(refusal)
 		}
+		w.advance(c, r.Tenant, x, r.Step)
 	case r.Definition != nil && !index.Same(r.Definition, was.Definition):
 		return Refused(pb.Errorf(pb.Code_CODE_CONFLICT, "the tenant has another index named %q; delete that first, or choose another name", r.Name))
 	}
@@ -73,9 +74,10 @@ func (w *indexWriter) set(c *Change, r *shardpb.SetIndex) Result {
 	return answer
 }
 
-func (w *indexWriter) define(c *Change, r *shardpb.SetIndex) *pb.Error {
-	all := c.IndexesOf(r.Tenant)
-	x := &shardpb.Index{Id: 1, Name: r.Name, Definition: r.Definition, BuildFrom: &r.Definition.Prefix}
+// define completes an index that has its name and its definition.
+func (w *indexWriter) define(c *Change, tenant string, x *shardpb.Index) *pb.Error {
+	all := c.IndexesOf(tenant)
+	x.Id, x.BuildFrom = 1, &x.Definition.Prefix
 	named := 0
 	for _, other := range all {
 		if other.Id == x.Id {
@@ -91,15 +93,41 @@ func (w *indexWriter) define(c *Change, r *shardpb.SetIndex) *pb.Error {
 	case len(all) >= 2*limits.Indexes:
 		return pb.Errorf(pb.Code_CODE_OVERLOADED, "the rows of the tenant's deleted indexes are still being removed; try again shortly")
 	}
-	w.append(c, r.Tenant, &shardpb.Indexing{Now: x, Defines: true}, nil)
-	w.advance(c, r.Tenant, x, r.Step)
+	w.append(c, tenant, &shardpb.Indexing{Now: x, Defines: true}, nil)
 	return nil
 }
 
+func (w *indexWriter) drop(c *Change, tenant string, was *shardpb.Index) (dropped *shardpb.Index) {
+	dropped = &shardpb.Index{Id: was.Id, Clearing: true}
+	w.append(c, tenant, &shardpb.Indexing{Was: was, Now: dropped, Defines: true}, nil)
+	return dropped
+}
+
+// restore takes the stranded entries, oldest first, by which a survivor had defined or dropped indexes alone. Those were
+// acknowledged, and an operator has since let this region take over in turn. Nothing tells whether such a drop came before
+// or after a definition here, so it drops only what was restored.
+func (w *indexWriter) restore(c *Change, stranded []*shardpb.Entry) {
+	for _, e := range stranded {
+		t, was, now := c.current(e.Tenant), e.Indexing.Was, e.Indexing.Now
+		if !t.Live() || t.Owner != c.Here || t.Identity() != (keyspace.Identity{FirstHome: e.FirstHome, Creation: e.Creation}) {
+			continue
+		}
+		switch held := keyspace.IndexNamed(c.IndexesOf(e.Tenant), cmp.Or(was, now).Name); {
+		case was == nil && held == nil:
+			_ = w.define(c, e.Tenant, &shardpb.Index{Name: now.Name, Definition: now.Definition, Restored: true}) // It may have too many.
+		case was != nil && held.GetRestored():
+			w.drop(c, e.Tenant, held)
+		}
+	}
+}
+
 func (w *indexWriter) append(c *Change, tenant string, change *shardpb.Indexing, rows *shardpb.IndexRows) {
-	w.outbox.append(c, &shardpb.Entry{
-		Kind: shardpb.Kind_KIND_INDEX, Tenant: tenant, Epoch: c.current(tenant).Epoch, Indexing: change, IndexRows: rows,
-	})
+	t := c.current(tenant)
+	e := &shardpb.Entry{Kind: shardpb.Kind_KIND_INDEX, Tenant: tenant, Epoch: t.Epoch, Indexing: change, IndexRows: rows}
+	if change.Defines && c.ShardState.ForkOpen() {
+		change.Alone, e.FirstHome, e.Creation = true, t.FirstHome, t.Creation
+	}
+	w.outbox.append(c, e)
 }
 
 func isUnfinished(x *shardpb.Index) bool { return x.BuildFrom != nil || x.Clearing }

@@ -17,8 +17,8 @@ import (
 )
 
 // indexKind defines or drops an index, or takes a step of building or clearing it (indexes_steps.go). It takes no place in
-// its tenant's order. A stranded one leaves nothing behind: a definition is acknowledged only once it is safe, and the
-// survivor takes the steps again.
+// its tenant's order. The survivor takes stranded steps again. A definition is acknowledged only once it is safe, so only
+// an operator's rival takeover can strand one that was.
 type indexKind struct{}
 
 func (indexKind) check(e *shardpb.Entry) error {
@@ -49,6 +49,12 @@ func (indexKind) enact(c *Change, _ *ledgerWriter, _ pb.Region, _ uint64, e *sha
 func (indexKind) retract(c *Change, _ *ledgerWriter, e *shardpb.Entry) {
 	c.moveRows(e.Tenant, e.IndexRows.GetAdded(), e.IndexRows.GetRemoved())
 	c.replaceIndex(e.Tenant, e.Indexing.Now, e.Indexing.Was)
+}
+
+func (indexKind) answerStranded(_ *Change, _ *ledgerWriter, f *filing, _ ownership.Position, e *shardpb.Entry) {
+	if e.Indexing.Alone {
+		f.indexes = append(f.indexes, e.CloneVT())
+	}
 }
 
 // replaceIndex takes two states of one index. Either may be nil.
@@ -84,8 +90,6 @@ func placeOfIndex(all []*shardpb.Index, x *shardpb.Index) (i int, found bool) {
 
 func (indexKind) strand(*Change, *ledgerWriter, *ownership.Stranding, pb.Region, *shardpb.Entry) {}
 func (indexKind) answer(*Change, *ledgerWriter, *filing, *shardpb.Entry)                         {}
-func (indexKind) answerStranded(*Change, *ledgerWriter, *filing, ownership.Position, *shardpb.Entry) {
-}
-func (indexKind) recover(*salvage.Audit, ownership.Position, *shardpb.Entry, bool) {}
-func (indexKind) item() itemKind                                                   { return nil }
-func (indexKind) setting() settingKind                                             { return nil }
+func (indexKind) recover(*salvage.Audit, ownership.Position, *shardpb.Entry, bool)               {}
+func (indexKind) item() itemKind                                                                 { return nil }
+func (indexKind) setting() settingKind                                                           { return nil }

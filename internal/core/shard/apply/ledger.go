@@ -75,6 +75,7 @@ type filing struct {
 	rivals   []*shardpb.Handover
 	bases    map[string]uint64 // the highest baseEpoch of each tenant's stranded creations
 	settings []*shardpb.Entry  // oldest first
+	indexes  []*shardpb.Entry  // likewise
 	lost     []*shardpb.Item   // decisions that a returning replica had, oldest first
 	writes   []*shardpb.Item   // that it has filed
 	partedAt *shardpb.LogEnds  // as in the Salvage that brings them
@@ -164,6 +165,7 @@ func (rs *resolver) actOn(c *Change, f *filing) {
 	for _, setting := range f.settings {
 		rs.restoreSettings(c, setting)
 	}
+	(&indexWriter{outbox: rs.outbox}).restore(c, f.indexes)
 	for _, decision := range f.lost {
 		rs.decideAgain(c, decision)
 	}

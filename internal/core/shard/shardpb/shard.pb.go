@@ -8432,7 +8432,9 @@ type Index struct {
 	Failure    string   `protobuf:"bytes,6,opt,name=failure,proto3" json:"failure,omitempty"`
 	FailedKeys []string `protobuf:"bytes,7,rep,name=failed_keys,json=failedKeys,proto3" json:"failed_keys,omitempty"`
 	// While it is clearing, the first of its rows that may be left, without its ID.
-	ClearFrom     []byte `protobuf:"bytes,8,opt,name=clear_from,json=clearFrom,proto3" json:"clear_from,omitempty"`
+	ClearFrom []byte `protobuf:"bytes,8,opt,name=clear_from,json=clearFrom,proto3" json:"clear_from,omitempty"`
+	// It was defined again, after a rival takeover had stranded its definition.
+	Restored      bool `protobuf:"varint,9,opt,name=restored,proto3" json:"restored,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -8523,13 +8525,22 @@ func (x *Index) GetClearFrom() []byte {
 	return nil
 }
 
+func (x *Index) GetRestored() bool {
+	if x != nil {
+		return x.Restored
+	}
+	return false
+}
+
 // Indexing is one index before and after an entry.
 type Indexing struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Was   *Index                 `protobuf:"bytes,1,opt,name=was,proto3" json:"was,omitempty"`
 	Now   *Index                 `protobuf:"bytes,2,opt,name=now,proto3" json:"now,omitempty"`
 	// A client has defined or dropped it. Otherwise this is a step.
-	Defines       bool `protobuf:"varint,3,opt,name=defines,proto3" json:"defines,omitempty"`
+	Defines bool `protobuf:"varint,3,opt,name=defines,proto3" json:"defines,omitempty"`
+	// It did so at a survivor that the other region had yet to rejoin, and so may have been answered at once.
+	Alone         bool `protobuf:"varint,4,opt,name=alone,proto3" json:"alone,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -8581,6 +8592,13 @@ func (x *Indexing) GetNow() *Index {
 func (x *Indexing) GetDefines() bool {
 	if x != nil {
 		return x.Defines
+	}
+	return false
+}
+
+func (x *Indexing) GetAlone() bool {
+	if x != nil {
+		return x.Alone
 	}
 	return false
 }
@@ -9541,7 +9559,7 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\arecords\x18\x01 \x01(\rR\arecords\x12!\n" +
 	"\flost_records\x18\x02 \x03(\tR\vlostRecords\"2\n" +
 	"\aIndexes\x12'\n" +
-	"\x03all\x18\x01 \x03(\v2\x15.homeport.shard.IndexR\x03all\"\x92\x02\n" +
+	"\x03all\x18\x01 \x03(\v2\x15.homeport.shard.IndexR\x03all\"\xae\x02\n" +
 	"\x05Index\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12<\n" +
@@ -9555,12 +9573,14 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\vfailed_keys\x18\a \x03(\tR\n" +
 	"failedKeys\x12\x1d\n" +
 	"\n" +
-	"clear_from\x18\b \x01(\fR\tclearFromB\r\n" +
-	"\v_build_from\"v\n" +
+	"clear_from\x18\b \x01(\fR\tclearFrom\x12\x1a\n" +
+	"\brestored\x18\t \x01(\bR\brestoredB\r\n" +
+	"\v_build_from\"\x8c\x01\n" +
 	"\bIndexing\x12'\n" +
 	"\x03was\x18\x01 \x01(\v2\x15.homeport.shard.IndexR\x03was\x12'\n" +
 	"\x03now\x18\x02 \x01(\v2\x15.homeport.shard.IndexR\x03now\x12\x18\n" +
-	"\adefines\x18\x03 \x01(\bR\adefines\"o\n" +
+	"\adefines\x18\x03 \x01(\bR\adefines\x12\x14\n" +
+	"\x05alone\x18\x04 \x01(\bR\x05alone\"o\n" +
 	"\tIndexRows\x122\n" +
 	"\aremoved\x18\x01 \x03(\v2\x18.homeport.shard.IndexRowR\aremoved\x12.\n" +
 	"\x05added\x18\x02 \x03(\v2\x18.homeport.shard.IndexRowR\x05added\"2\n" +
