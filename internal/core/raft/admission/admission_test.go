@@ -533,26 +533,3 @@ func TestATenantsFloodInOneRegionStarvesNoneOfItsWritesFromTheOther(t *testing.T
 		}
 	}
 }
-
-func TestTwoLargeStepsGoAtOnceOnlyOnANodeWithNoClientsAndCoresToSpare(t *testing.T) {
-	for name, test := range map[string]struct {
-		otherCores   float64
-		writes, want int
-	}{"idle": {want: 2}, "full": {otherCores: 2, want: 1}, "with clients": {writes: 1000, want: 1}} {
-		n := newNode()
-		n.otherCores = test.otherCores
-		n.offer("t", 1000, test.writes, 1)
-		n.settle()
-		n.finish(0) // for a review
-		begun := 0
-		for range 3 {
-			n.Spare.Await(func() {
-				n.Spare.Begin(2 * mostShare)
-				begun++
-			})
-		}
-		if n.world.Run(2 * longestRest); begun != test.want {
-			t.Errorf("%s: %d steps are under way", name, begun)
-		}
-	}
-}

@@ -22,8 +22,6 @@ const (
 	// The assured share is what the node applies in shareTime. The least is one batch of the link.
 	shareTime                  = 2500 * time.Microsecond
 	leastShare, mostShare Cost = 64, 4096
-	// spareForASecond is in cores. It is well under one, since it must hold while two pieces are under way.
-	spareForASecond = 0.2
 	// remoteShares is for a node whose clients are all in the other region, as in one that has just returned. They
 	// wait behind none of its work, but their own nodes read and send the backlog, and answer what is passed on.
 	remoteShares = 2
@@ -94,13 +92,6 @@ func (l *TurnQueue) window() Cost {
 	default:
 		return min(c.window, c.appliedIn(windowTime))
 	}
-}
-
-// hasRoom lets a second piece of what can wait begin beside one that fills the window, such as a step of an undo, if
-// a core would otherwise be idle and no client writes here.
-func (l *TurnQueue) hasRoom() bool {
-	c := l.control
-	return l.flying < l.window() || l.yields && l.pieces == 1 && c.spareCores >= spareForASecond && !c.clientsWrite()
 }
 
 // Room is how much a turn should begin, if its work can be cut to any size.

@@ -13,7 +13,6 @@ type TurnQueue struct {
 	control *Control
 	line    quota.Queue[func()]
 	flying  Cost
-	pieces  int // of that
 	serving bool
 
 	// yields says that the turn queue keeps to a share while clients write (share.go).
@@ -42,7 +41,6 @@ func (l *TurnQueue) awaitAs(credential quota.Account, turn func()) {
 // Begin counts work as under way, until End is called with the same cost.
 func (l *TurnQueue) Begin(cost Cost) {
 	l.flying += cost
-	l.pieces++
 	l.began = l.control.m.Now()
 	if l.yields {
 		l.space(cost)
@@ -52,7 +50,6 @@ func (l *TurnQueue) Begin(cost Cost) {
 // End is called once the work is applied, with how long that took, or once it is given up.
 func (l *TurnQueue) End(cost Cost, took time.Duration) {
 	l.flying -= cost
-	l.pieces--
 	if l.yields {
 		l.speed.add(cost, took)
 		l.rest()
@@ -66,7 +63,7 @@ func (l *TurnQueue) serve() {
 		return
 	}
 	l.serving = true
-	for !l.line.Empty() && l.hasRoom() && l.due() {
+	for !l.line.Empty() && l.flying < l.window() && l.due() {
 		turn, _ := l.line.Pop(l.line.Next())
 		turn()
 	}

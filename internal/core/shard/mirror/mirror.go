@@ -104,7 +104,6 @@ type Mirror struct {
 	slowEntryAt    atomic.Int64 // an Instant; see arriving.go
 	stopping       bool
 	draining       bool // it waits for a turn of spare capacity
-	steppingLeast  bool // the shard with least to undo has a step under way
 	backlogs       backlogs
 	account        account
 	// failedUntil has the shards that have lately stalled while this node led them.

@@ -9,7 +9,6 @@ import (
 
 // A shard sends its stranded writes only once it has undone them all. If a node's shards took turns, all would finish at about
 // the same time, and the survivor would have nothing to file until then. So the shard with least to undo goes first.
-// If there is room for a second step, that goes to the shard with most, which would otherwise be left to finish alone.
 
 // step proposes one step of a long task after another. It yields to this node's clients.
 func (s *stream) step(command func(entries uint32) *shardpb.Command) {
@@ -39,24 +38,15 @@ func (mr *Mirror) takeStep() {
 	command, cost := s.nextStep(mr.config.UndoStepEntries), s.nextStepCost
 	s.nextStep = nil
 	turns.Begin(cost)
-	least := !mr.steppingLeast
-	mr.steppingLeast = true
 	s.shard.Propose(command, func(r shard.Result) {
-		mr.steppingLeast = mr.steppingLeast && !least
 		s.stepped(r) // first, so that its next step can have the next turn
 		turns.End(cost, r.Took)
 	})
 }
 
 func (mr *Mirror) nextToStep() (next *stream) {
-	goesBefore := func(s *stream) bool {
-		if mr.steppingLeast {
-			return s.shard.ToUndo() > next.shard.ToUndo()
-		}
-		return s.shard.ToUndo() < next.shard.ToUndo()
-	}
 	for _, s := range mr.streams {
-		if s.nextStep != nil && (next == nil || goesBefore(s)) {
+		if s.nextStep != nil && (next == nil || s.shard.ToUndo() < next.shard.ToUndo()) {
 			next = s
 		}
 	}
