@@ -28,7 +28,8 @@ The amount under way grows with the length of a round, but only in proportion to
 
 - **A drain** keeps its order, the shortest backlog first. We expected the tail to be one shard's, but one shard can use the node's whole pace, so it was the cap.
 - **A replay** has one step under way for each shard, so a shard gets at most one for each round trip. The shard with most open items now waits behind one other step at most, and not behind all.
-- **An undo** went one shard after another, the busiest last, and the survivor can file a shard only once it is undone. A node with no clients and an idle core now undoes the busiest beside the others.
+- **An undo** went one shard after another, the busiest last, and the survivor can file a shard only once it is undone. A node with no clients and an idle core now undoes the busiest
+  beside the others (`58b55eef`). The ledgers were complete no sooner, in the third series below. Try a cell of which one shard has half, and if it gains nothing there either, take it out: `8aedf8f6` does that, and is in the history alone.
 
 Sending stranded writes before they are undone would hide the undo altogether. It changes the protocol of a rejoin, and was not built.
 
@@ -48,7 +49,23 @@ One run of the new code did not end within the benchmark's 80 s. So only the fir
 A second series had one such cluster, and 648,000 events. They drained at 52, 68 and 76 thousand a second before, and at 106, 151 and 151 after, with nothing missed.
 Another cluster started on the same disk meanwhile, so its p99s say little: 942, 90 and 65 ms before, and 170, 85 and 26 after.
 
-A drain is twice as fast where cores are idle, and its p99 is further from the target of 1.5 times the steady one. A full cell files as fast as it did, and more gently.
+A third series had two cores a node, files in memory and a calm host. It ran all the changes of this page together, at a quarter of the peak. Nothing was missed.
+The first four rows are `cell-stranded.json` with shorter phases and the peak's skew, and the last two `benchmarks/cell/run -scale 0.25 -stranded 80000 replay`, whose load lasted for only half of the replay.
+
+| | Before | After |
+|---|---|---|
+| Steady write p99, ms | 6.1; 4.0; 4.6 | 5.3; 3.9; 4.1 |
+| In the 8 s of a takeover | 41; 37; 33 | 30; 67; 33 |
+| In the 12 s of the return | 73; 19; 31 | 19; 22; 59 |
+| 200,000 stranded writes are in both ledgers, s | 9.4; 7.9; 8.1 | 8.2; 8.7; 8.9 |
+| Thousands of replays a second | 6.8; 8.9; 8.7 | 8.8; 8.6; 9.1 |
+| Write p99 meanwhile, over the usual | 5.2; 2.8; 2.6 | 2.9; 3.1; 4.7 |
+
+**A drain is twice as fast where cores are idle. A rejoin and a replay are no faster.** We had expected all three to gain, but only the drain was at the old cap.
+What holds a replay near 8,700 a second, with or without these changes, was not found. Look at `deliverEvery` in `failover/replay.go`, and at the round trip of each step.
+
+**The targets for write p99 are all missed here:** 1.5 times the steady one in a drain, and twice in a takeover. A faster drain is further from its target, and `partOfSpare` trades one for the other.
+Nothing was changed for a takeover. It refused no read in any of these runs, but no machine was full. None of this was run on separate machines.
 
 ## The cost of an item
 
