@@ -121,6 +121,7 @@ type Host struct {
 	sorted        []*Group // replaced, never changed, so that it can be ranged over while groups come and go
 	rota          *rota.Rota[*Group]
 	stirredAt     ticks    // when a group last was
+	damageMet     uint64   // the store's count, at the last tick
 	touched       []*Group // for the next turn
 	awake         []*Group // for the next tick
 	unapplied     []*Group // that may have committed entries, and no job

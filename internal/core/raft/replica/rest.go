@@ -37,6 +37,10 @@ func (h *Host) AtRest() bool {
 
 // groupsForTick returns those that are to be looked over now. A beat of the rota is a round of heartbeats.
 func (h *Host) groupsForTick() []*Group {
+	if met := h.store.Engine().DamageMet(); met != h.damageMet {
+		h.damageMet = met
+		h.rota.StirAll() // A reader may be waiting for the repair.
+	}
 	if h.now%peers.HeartbeatEvery != 0 {
 		return h.rota.Stirred()
 	}

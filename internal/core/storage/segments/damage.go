@@ -136,10 +136,14 @@ func (v *version) damaged(key []byte, at location, remains []byte, cause error) 
 		}
 		s.damage.values[string(key)] = d
 	}
+	s.store.damageMet.Add(1)
 	met := *d
 	met.Remains = remains
 	return &met
 }
+
+// DamageMet counts the reads that have failed on damage, in any space. Safe from any goroutine.
+func (st *Store) DamageMet() uint64 { return st.damageMet.Load() }
 
 // Damage lists what reads have failed on, in order of key, until Repair or Replace. It does not block.
 func (s *Space) Damage() (known []*engine.Damage) {

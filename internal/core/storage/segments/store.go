@@ -41,6 +41,8 @@ type Store struct {
 	// spare is as in engine.Config, and compacted is the part of written that compactions wrote.
 	spare     func() int64
 	compacted atomic.Int64
+	// damageMet is what DamageMet returns.
+	damageMet atomic.Uint64
 	// newDamage says that a segment has failed since the last scrub of all spaces began.
 	newDamage atomic.Bool
 	steps     int // of Compact
