@@ -25,8 +25,11 @@ const (
 	// An entry is late after lateFactor times the usual time for a commit, and no sooner than leastLateAfter.
 	lateFactor     = 2
 	leastLateAfter = time.Millisecond
-	// ownLatenessLasts is how long both followers get entries at once, after the leader's own disk has delayed a commit.
-	ownLatenessLasts = 5 * lumpTime
+	// If the leader's own disk has delayed a commit, both followers get entries at once for a time. That begins short,
+	// since every disk has a slow sync now and then, and grows for as long as the next commit after it is late too.
+	shortestRelief = time.Millisecond
+	longestRelief  = 10 * lumpTime
+	reliefGrowth   = 4
 )
 
 // standby is a link's part in that.
@@ -37,6 +40,9 @@ type standby struct {
 	lateAt machine.Instant
 	// promptUntil is how long it gets no lumps, and hurriedAt is when this node last asked the same of it.
 	promptUntil, hurriedAt machine.Instant
+	// relief is how long it last got none for the sake of the leader's disk, and relievedUntil when that ended.
+	relief        time.Duration
+	relievedUntil machine.Instant
 }
 
 type withheldAppend struct {
@@ -101,9 +107,18 @@ func (p *peer) hedge(now machine.Instant) (next machine.Instant) {
 		case w.group.replicator.progress(w.other.Name).Match < w.last:
 			w.other.lateAt = now
 		default:
-			p.promptUntil = now.Add(ownLatenessLasts)
+			p.relieve(now, w.at.Sub(p.relievedUntil) < next.Sub(w.at))
 		}
 		return next
 	}
 	return math.MaxInt64
+}
+
+func (p *peer) relieve(now machine.Instant, stillLate bool) {
+	p.relief = min(reliefGrowth*p.relief, longestRelief)
+	if !stillLate || p.relief == 0 {
+		p.relief = shortestRelief
+	}
+	p.relievedUntil = now.Add(p.relief)
+	p.promptUntil = max(p.promptUntil, p.relievedUntil)
 }
