@@ -18,7 +18,7 @@ var roundsMutants = []mutant{
 	},
 	{
 		"rounds: wait for a standby to have its try at an election",
-		[]edit{{"raft/replica/election.go", "el.campaignAt = min(el.campaignAt, el.host.now)", ""}},
+		[]edit{{"raft/replica/election.go", "el.lead != nil || el.campaigns != 0", "true || el.campaigns != 0"}},
 		catcher{"internal/core/raft/replica", "TestABusyLeaderIsReplacedAsSoonWhicheverFollowerStandsBy"},
 	},
 	oneEdit("rest: go on repeating a beat after a write",

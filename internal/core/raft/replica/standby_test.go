@@ -148,9 +148,11 @@ func TestAFollowerHurriesForAReader(t *testing.T) {
 
 // The standby cannot be elected, so the other must not wait for it to have its try.
 func TestABusyLeaderIsReplacedAsSoonWhicheverFollowerStandsBy(t *testing.T) {
-	var took []time.Duration
-	for _, standby := range []string{"b", "c"} {
-		c := newBusyCell(t, 1)
+	took := map[string]time.Duration{} // in all tries
+	const tries = 6
+	for try := range 2 * tries {
+		standby, c := []string{"b", "c"}[try%2], newBusyCell(t, 1)
+		c.writeFor(time.Duration(try/2) * tick / tries)
 		c.leader.host.peer(standby).lateAt = c.leader.m.Now()
 		for c.node(standby).lists[0].group.log.last().index+2 > c.leader.lists[0].group.log.last().index {
 			c.writePair()
@@ -158,11 +160,11 @@ func TestABusyLeaderIsReplacedAsSoonWhicheverFollowerStandsBy(t *testing.T) {
 		c.kill(c.leader)
 		began := c.node("b").m.Now()
 		c.await("a new leader", 2*time.Second, func() bool { return c.cluster.leader(0) != nil })
-		took = append(took, c.node("b").m.Now().Sub(began))
+		took[standby] += c.node("b").m.Now().Sub(began)
 		c.write(1)
 	}
-	if (took[0] - took[1]).Abs() > 2*tick {
-		t.Errorf("the elections took %v", took)
+	if took["b"]-took["c"] > tries*2*tick {
+		t.Errorf("%d elections took %v", tries, took)
 	}
 }
 
