@@ -12,7 +12,7 @@ The roofline is 25 µs for a write on six copies. It took 130 at 80,000 a second
   Raft is not changed, and sees only a slow network.
 - **A hedge.** An entry that is uncommitted after twice the usual time goes to the standby at once. The follower that was last late is the standby,
   so a dead or slow one delays one round. In the simulator that write takes 5 to 6 ms, where the slowest usual one takes 3.
-  If the follower had answered, the leader's own disk is to blame, and both followers get every round for 100 ms.
+  If the follower had answered, the leader's own disk is to blame, and both followers get every round for 1 ms, and four times as long each time that the next commit is late too.
 - **Lumps.** A busy leader tells of commits every 20 ms, and a follower applies all its groups when it is told.
 - **No heartbeats of Raft for steady writes.** A follower used to drop its answer to news of a commit. The leader then never learned that it had the news,
   and sent each group that had been written a heartbeat, to both followers, ten times a second. The answer now rides with the next packet,
@@ -25,19 +25,35 @@ No format changes. The request to hurry is an empty batch, which the previous re
 
 ## What it gained
 
-Two clusters ran side by side on four crowded cores, with 12 shards and a log that did not wait for its disk. With 3,000 writes a second alone they took
-1.45 cores before and 1.30 after. At a tenth of the whole peak they took 1.54 and 1.47. That is one run each.
+`8e5ca28c` and `38f98296` ran in turn, three times, on a quiet machine with one disk. Each node had two cores, and the load was a cell's share of the peak:
+`benchmarks/cell/run -cores "0-1 2-3 4-5 6-7 8-9 10-11" -shards 12 -scale 0.25 -records 100000 -tenants 10000 -seconds 8 peak`. With 12 shards none rests, so this is the gain of this page's design alone.
+
+| | Before | After |
+|---|---|---|
+| Server cores | 4.61, 4.39, 4.42 | 4.22, 4.30, 4.21 |
+| A leader's; a follower's, medians | 0.88; 0.66 | 0.98; 0.57 |
+| Write p99, ms | 9.8, 8.4, 8.1 | 6.9, 6.5, 7.5 |
+| Write p50, ms | 3.7, 3.1, 2.9 | 2.8, 2.8, 2.8 |
+| Read p99, ms | 10.4, 3.5, 3.7 | 3.3, 3.4, 3.3 |
+| A leader's rounds a second | 740, 870, 930 | 1,020, 1,050, 1,010 |
+
+So it takes **0.95 of the cores, at 0.83 of the write p99.** A commit became quicker, and rounds follow that, so the leader spent part of the saving on more of them. It also serves the reads with fresh tokens now.
+With writes alone, two clusters side by side on crowded cores took 1.45 and 1.30 cores, in one run. The standby and the lumps of applying were not timed apart.
+Neither the whole peak nor 80,000 writes a second was measured afterwards.
 
 ## What it costs
 
 - An acknowledged write is on two disks, and not three, for up to 20 ms longer.
-- A read without a token may be 25 ms staler. So may one that waits for the other region: the benchmark's lag rose by 8 to 10 ms at the median.
-- A standby's log is shorter, so it cannot succeed a dead leader. The other follower now campaigns as soon as it has refused the standby its vote.
+- A read without a token may be 25 ms staler. So may one that waits for the other region: the benchmark's lag rose from 51 to 57 ms at the median, and from 64 to 89 at p99.
+- A standby's log is shorter, so it cannot succeed a dead leader. The other follower now campaigns once it has refused the standby its vote.
+  In the simulator an election takes 58 ms longer on average if the standby was to try first.
 
 ## Wrong guesses
 
 - **That frequent rounds should be the sign of a busy leader.** A lone caller makes those too, and gains nothing. Stories that write in a loop and then read
   at a follower showed it. Lumps now begin only when rounds that several proposals share come 100 times a second.
+- **That a slow sync of the leader's should end lumps for 100 ms.** At a thousand rounds a second one comes about that often. In the runs above a standby made some 380 syncs a second, and not 50,
+  and we take this to be why. With the short relief it made about 90, in one crowded run with no disk. The runs above were not repeated.
 - **That a follower could always put applying off.** It judges its memory and its disk by what it has applied, and two tests of those bounds failed.
   It now applies at once while either is short.
 

@@ -35,15 +35,33 @@ Few shards never rest, so the usual tests would not meet any of this. A third of
 
 ## What it gained
 
-On four crowded cores, one run each, six idle nodes with 1,536 shards took 3.13 cores. Resting brought that to 0.86, and the grants and the agent's stock-taking to 0.52.
+`8e5ca28c` and `38f98296` ran in turn, three times, on 12 cores of a quiet machine, with their files in memory:
+`benchmarks/cell/run -shards 1536 -records 20000 -tenants 5000 -seconds 6 idle`. The later commit also has lumps.
+
+| | Before, 1,536 shards | After, 1,536 | After, 48 | Must |
+|---|---|---|---|---|
+| Cores of six idle nodes | 2.86, 2.57, 2.67 | 0.74, 0.70, 0.70 | 0.21, 0.22, 0.22 | 0.4: **missed** |
+| Write p99 at a twentieth of the peak, ms | 512, 502, 586 | 31, 31, 25 | 3.0, 3.0, 2.3 | 1.2 times 48's: **missed** |
+| Write p50 there, ms | 89, 38, 59 | 1.7, 1.7, 1.5 | 1.1, 1.1, 0.9 | |
+
+On four crowded cores, one run each, the idle nodes took 3.13 cores. Resting brought that to 0.86, and the grants and the agent's stock-taking to 0.52.
+
+**Where the rest goes.** An idle leader spends a sixth of its time dating the beats that it lists, and a quarter on the shards whose turn it is. Reports of lag, grants and the collector have most of the rest.
+We take the tail to be the passes that still visit every shard in one turn of the loop. The largest is the status, which the benchmark asks for all the time: it was 14% of all CPU under that load.
+Next come grants, standings and lag probes. Each would have to be cut into slices, or list only what has changed.
 
 **What the other tests would have missed.** We ran nine topics of stories with `ActsLarge` forced on. A resting replica's lag was sampled too seldom to find a sick node,
-and a handover to the standby waited for its lump. Both are mended. Three stories still fail that way. Two read a follower without a token, just after a write elsewhere.
-The third damages every replica's index, and looks like [bug 779](../bugs/779-smaller-stalls.md); we did not trace any of them.
+and a handover to the standby waited for its lump. A read that met damage waited too long for the repair. Those are mended. Four stories still fail that way. Three seem to read a follower just after a write, and find it a lump behind.
+The fourth damages every replica's index, and looks like [bug 779](../bugs/779-smaller-stalls.md); we did not trace any of them. The topic `damage` was cut off after ten minutes.
 
 ## The count of shards
 
-The setting's default stays 48. A node refuses a folder or a peer with another count, so a new default would stop the upgrade of every cluster that had relied on the old one.
+**The default stays 48,** which can fill 48 cells, or 144 machines a region, though it balances well only up to 24. We had meant to make it 192.
+But a busy shard is not free: a round costs each shard that it touches an entry, a job and a batch on the link. At a cell's share of the peak on two-core nodes,
+48 shards in the cell took 4.51, 4.39 and 4.45 cores, where 12 took 4.22, 4.30 and 4.21. Their write p99 was 12.2, 9.2 and 11.5 ms, against 6.9, 6.5 and 7.5.
+So four times the shards would cost a cluster of 24 machines 5% of its cores, and add two thirds to its p99. One that expects to grow should choose that itself.
+
+Also, a node refuses a folder or a peer with another count, so a new default would stop the upgrade of every cluster that had relied on the old one.
 
 ## A giant's cell
 
