@@ -46,7 +46,7 @@ Neither the whole peak nor 80,000 writes a second was measured afterwards.
 - An acknowledged write is on two disks, and not three, for up to 20 ms longer.
 - A read without a token may be 25 ms staler. So may one that waits for the other region: the benchmark's lag rose from 51 to 57 ms at the median, and from 64 to 89 at p99.
 - A standby's log is shorter, so it cannot succeed a dead leader. The other follower now campaigns once it has refused the standby its vote.
-  In the simulator an election takes 58 ms longer on average if the standby was to try first.
+  In the simulator an election takes 75 ms longer on average without that rule, if the standby was to try first. The rule saves 17 ms of that at most, even in a stronger form that we took out again, and could go.
 
 ## Wrong guesses
 

@@ -16,11 +16,6 @@ var roundsMutants = []mutant{
 		[]edit{{"raft/replica/link.go", "p.hearHurry()", ""}},
 		catcher{"internal/core/raft/replica", "TestAFollowerHurriesForAReader"},
 	},
-	{
-		"rounds: wait for a standby to have its try at an election",
-		[]edit{{"raft/replica/election.go", "el.lead != nil || el.campaigns != 0", "true || el.campaigns != 0"}},
-		catcher{"internal/core/raft/replica", "TestABusyLeaderIsReplacedAsSoonWhicheverFollowerStandsBy"},
-	},
 	oneEdit("rest: go on repeating a beat after a write",
 		"shard/mirror/mirror.go", "	k.stir()\n", "", catcher{"test/stories/mirroring", "TestARestingShardsLagGrowsOnceItsWriteIsLost"}),
 	oneEdit("rest: leave out what the previous release needs",

@@ -23,13 +23,11 @@ type elector struct {
 	*Group
 
 	campaignAt ticks
-	// outranksUntil is how long it comes first, should it lose its leader. See outrank.
-	outranksUntil ticks
-	campaigns     int    // terms gone by without a leader
-	invitedTo     uint64 // the term that a leader last handed over to it
-	fitness       fitness
-	returns       int // of leadership to the first of the placement. See succession.Backoff.
-	returnedAt    ticks
+	campaigns  int    // terms gone by without a leader
+	invitedTo  uint64 // the term that a leader last handed over to it
+	fitness    fitness
+	returns    int // of leadership to the first of the placement. See succession.Backoff.
+	returnedAt ticks
 }
 
 // changeRole follows Raft after its term, its role or its leader has changed.
@@ -89,23 +87,14 @@ func (el *elector) awaitElection(wait ticks) {
 	if el.holder.held != nil {
 		rank += len(candidates) // its peers do not know that it should come last
 	}
-	if h.now < el.outranksUntil {
-		rank = 0
-	}
 	el.campaignAt = h.now + wait + ticks(rank)*rankGap
 	el.wake()
 }
 
-// outrank has a replica that loses its leader not wait for the try of a candidate whose log is worse, as a standby's is.
+// outrank has a replica with no leader stop waiting for the try of a candidate whose log is worse, as a standby's is.
 func (el *elector) outrank(candidate position) {
-	h := el.host
-	if el.lead != nil || el.campaigns != 0 || el.holder.held != nil || !candidate.before(el.log.last()) {
-		return
-	}
-	if el.leader == nil {
-		el.campaignAt = min(el.campaignAt, h.now)
-	} else if c := h.lumps.cadence; h.isBusy(c, c.last) {
-		el.outranksUntil = h.now + rankGap // A standby has heard less of the leader, and so misses it first.
+	if el.leader == nil && el.lead == nil && el.campaigns == 0 && el.holder.held == nil && candidate.before(el.log.last()) {
+		el.campaignAt = min(el.campaignAt, el.host.now)
 	}
 }
 
