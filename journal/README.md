@@ -133,7 +133,7 @@ sketch that we began from, and *the peak* is [benchmarks/workloads/peak.json](..
 - [HTTP without re-encoding](decisions/http-without-re-encoding.md): one path for HTTP and gRPC, and documents byte for byte
 - [One turn for a get over HTTP](decisions/one-turn-for-a-get.md): nearly three times the gets, with the same slots and the same order
 - [Gaps follow the machine](decisions/gaps-follow-the-machine.md): where a small machine's two cores go, and half the packets (*partly superseded*)
-- [One rule for gaps](decisions/one-rule-for-gaps.md): gaps and rounds from the cores that are to spare, for 1, 8 and 200 clients, and what plain HTTP gained
+- [One rule for gaps](decisions/one-rule-for-gaps.md): gaps and rounds from the cores that are to spare, for 1, 8 and 200 clients
 - [Cheaper reads](decisions/cheaper-reads.md): a third of the allocations, and why a get still misses its target
 - [Reads from one table, where they arrive](decisions/reads-from-one-table.md): every check on a read, and what makes one cheap
 - [Checking JSON, and importing it](decisions/checking-json.md): why the validator is ours, and what made imports and restores quicker
@@ -212,6 +212,7 @@ sketch that we began from, and *the peak* is [benchmarks/workloads/peak.json](..
 - [Tests without their fixes](findings/tests-without-their-fixes.md): seventeen fixes taken out again, and the parts whose loss no test noticed
 - [Tests that failed rarely](findings/tests-that-failed-rarely.md): what repeats on crowded cores showed, and the checker's rules that are now too loose
 - [What the models found](findings/what-the-models-found.md): seven small models, and a mutant for each rule
+- [Plain HTTP and gateways, beside etcd](findings/plain-http-and-gateways.md): two targets that are missed, and where the time goes
 - [Bugs found by simulation](findings/bugs-found-by-simulation.md): each with its seed, and those not mended
 - [Doubts from reading](findings/doubts-from-reading.md): six suspicions about restarts and words, the bugs behind them, and two seeds that never recovered
 - [Loose ends of the lease](findings/loose-ends-lease.md): what no rule on foundings can know, a witness that restarts beside a dead region, and a doubt about restart IDs
