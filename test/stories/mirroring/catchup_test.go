@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"tidewell.dev/homeport/internal/core/raft/replica"
+	"tidewell.dev/homeport/internal/core/shard/mirror/mirrorpb"
 	"tidewell.dev/homeport/internal/limits"
 	"tidewell.dev/homeport/internal/machine"
 	pb "tidewell.dev/homeport/proto/homeportv1"
@@ -170,8 +172,13 @@ func passOnPastAStaleFollower(t *testing.T, sinceRestart time.Duration) {
 	stale := c.Nodes[West][(slices.Index(c.Nodes[West], leader)+1)%3]
 	var topic machine.Topic
 	var hello, restarted bool
-	c.Sent = func(_ machine.Sender, _ machine.Peer, t machine.Topic, body []byte) {
+	answered := map[machine.Peer]bool{}
+	c.Sent = func(from machine.Sender, to machine.Peer, t machine.Topic, body []byte) {
 		topic, hello = t, Greeting(t, body)
+		var e mirrorpb.Envelope
+		if restarted && from.Site == machine.West && t == machine.TopicMirrorBeat && e.UnmarshalVT(body) == nil && e.Probed != 0 {
+			answered[to] = true
+		}
 	}
 	c.Blocked = func(_, to machine.Peer) bool {
 		return to == stale.Peer && topic == machine.TopicRaft || restarted && hello
@@ -180,19 +187,18 @@ func passOnPastAStaleFollower(t *testing.T, sinceRestart time.Duration) {
 	c.Must(East, Get("acme", "a", token))
 	restarted = true
 	c.RestartWith(East, old)
-	staleAt := c.Now() + limits.StaleAfter - 2*limits.RaftHeartbeat
 	c.Run(sinceRestart)
+	// A node can pass nothing on until West has answered its probe, and its own replica is ready and current.
+	unready := func(n *Node) bool {
+		behind := func(r replica.ReplicaReport) bool { return !r.Status.Ready || r.Behind }
+		return !answered[n.Peer] || slices.ContainsFunc(n.Core.Vitals().Replicas, behind)
+	}
+	if !c.RunUntil(limits.LeaderChange, func() bool { return !slices.ContainsFunc(c.Nodes[East], unready) }) {
+		c.Fatal("East is not ready to pass reads on")
+	}
+	c.Run(100 * time.Millisecond) // The last answer is on its way.
 	for range 12 {
-		// A node can pass nothing on until it has found West. Its first answer must be right.
-		n := c.Next(East)
-		r := c.DoAt(n, Get("acme", "a", ""))
-		for r.GetError().GetCode() == pb.Code_CODE_NOT_CAUGHT_UP && c.Now() < staleAt {
-			c.Run(10 * time.Millisecond)
-			r = c.DoAt(n, Get("acme", "a", ""))
-		}
-		if string(r.GetGet().GetValue()) != "2" || r.AnsweredBy != West {
-			c.Fatalf("%s answered %v, want 2 by West", n.Name, r)
-		}
+		c.ReadsFrom(West, c.Next(East), Get("acme", "a", ""), "2")
 	}
 }
 
