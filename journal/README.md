@@ -759,6 +759,8 @@ what that cost, which test shows it and who found it.
 - [1330. No build with Go 1.27](bugs/1330-no-build-with-go-1-27.md)
 - [1332. The example shop hung on a new item after a takeover](bugs/1332-the-shop-hung-on-a-new-item-after-a-takeover.md)
 - [1333. Generated types refused a commit's condition](bugs/1333-generated-types-refused-a-condition.md)
+- [1721. A restore within a gap missed an index or a quota](bugs/1721-a-restore-within-a-gap-missed-settings.md)
+- [1722. A history hid the gap in which its tenant was deleted](bugs/1722-a-history-hid-a-gap.md)
 - [1740. A refused write ended with an unknown outcome](bugs/1740-a-refused-write-ended-as-unknown.md)
 - [1336. A removal failed at a node that had just died](bugs/1336-a-removal-failed-at-a-dead-node.md)
 - [1540. A slow phase of `bench` was reported with zeros](bugs/1540-a-slow-phase-was-reported-with-zeros.md)

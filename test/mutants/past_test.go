@@ -9,7 +9,7 @@ var spoiledFile = archiveTest("TestASpoiledFileIsNamedAndThenMended")
 // pastMutants are in keeping an archive, and in restoring it to a time.
 var pastMutants = []mutant{
 	oneEdit("past: take a gap for history", inArchive+"past/tenant.go",
-		"e.UnixMs == 0 && e.WholeUntilMs < t.at", "false", archiveTest("TestAGapIsRefusedOnlyForTheTenantsThatChangedInIt")),
+		"e.EndsGap() && e.WholeUntilMs < t.at", "false", archiveTest("TestAGapIsRefusedForEveryTenant")),
 	oneEdit("past: restore a time beyond the end", inArchive+"past/past.go",
 		" && at <= last.Through()", "", archiveTest("TestEveryMomentIsKeptThroughKillsMergesAndNewCopies")),
 	oneEdit("past: go on after writes that are missing", inArchive+"past/tenant.go",

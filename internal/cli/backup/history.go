@@ -82,9 +82,12 @@ func printVersion(t *session.Terminal, v past.Version) {
 	if v.Value != nil {
 		what = session.OneLine(v.Value)
 	}
-	if v.TenantDeleted {
+	switch {
+	case v.TenantDeleted && v.Copied:
+		t.Say("%s  found deleted with its tenant, at the end of a gap", past.Spell(v.UnixMs))
+	case v.TenantDeleted:
 		t.Say("%s  deleted with its tenant", past.Spell(v.UnixMs))
-	} else {
+	default:
 		t.Say("%s  seq %d  %s  %s", past.Spell(v.UnixMs), v.Seq, author, what)
 	}
 }

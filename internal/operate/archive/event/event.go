@@ -50,6 +50,12 @@ type Event struct {
 // Time is the moment from which a restore includes the event.
 func (e *Event) Time() int64 { return cmp.Or(e.PlacedMs, e.UnixMs) }
 
+// EndsGap reports whether the event is only what the feed found when it could follow again. Anything may have been done
+// to the tenant between WholeUntilMs and Time.
+func (e *Event) EndsGap() bool {
+	return e.UnixMs == 0 && (e.Kind == pb.ChangeReset || e.Kind == pb.ChangeDeleted || e.Kind == pb.ChangeSettings)
+}
+
 // FirstSeq is that of a write, or of the first that a digest stands for.
 func (e *Event) FirstSeq() uint64 { return cmp.Or(e.From, e.Seq) }
 

@@ -144,7 +144,7 @@ func TestABusyTenantIsReadFromDigests(t *testing.T) {
 	})
 }
 
-func TestAGapIsRefusedOnlyForTheTenantsThatChangedInIt(t *testing.T) {
+func TestAGapIsRefusedForEveryTenant(t *testing.T) {
 	story(t, func(m *model) {
 		m.create("quiet")
 		m.create("gone")
@@ -169,12 +169,63 @@ func TestAGapIsRefusedOnlyForTheTenantsThatChangedInIt(t *testing.T) {
 
 		m.has(before)
 		m.has(after)
-		m.has(within, "quiet")
-		for _, name := range []string{"acme", "gone", "new"} {
+		for _, name := range []string{"acme", "gone", "new", "quiet"} {
 			m.refuses(within, name, "in a gap")
 		}
 		if told := strings.Join(m.versions("acme", "k"), ", "); told != "1=1 by shop, gap, 3=3 by , 4=4 by shop" {
 			m.Errorf("the history is %s", told)
+		}
+	})
+}
+
+func TestAQuotaThatWasSetInAGapIsNotMissed(t *testing.T) {
+	story(t, func(m *model) {
+		setQuota := func(name string, bytes *uint64) {
+			quota := &pb.Tenant{Name: name, OwnQuota: bytes != nil, MaxBytes: bytes}
+			m.happen(&pb.Change{Kind: pb.ChangeQuota, Tenant: name, Tenants: []*pb.Tenant{quota}})
+		}
+		m.create("kept")
+		m.create("reverted")
+		m.follow()()
+		setQuota("kept", new(uint64(1000)))
+		setQuota("reverted", new(uint64(1000)))
+		time.Sleep(time.Minute)
+		within := time.Now()
+		time.Sleep(time.Minute)
+		setQuota("reverted", nil)
+		m.trim()
+		stop := m.follow()
+		after := time.Now()
+		stop()
+		m.refuses(within, "kept", "in a gap")
+		m.refuses(within, "reverted", "in a gap")
+		m.has(after)
+	})
+}
+
+func TestAHistoryTellsOfAGapInWhichItsTenantCameOrWent(t *testing.T) {
+	story(t, func(m *model) {
+		for _, name := range []string{"gone", "namesake", "quiet"} {
+			m.create(name)
+			m.put(name, "k", "1")
+		}
+		m.follow()()
+		m.put("gone", "k", "2")
+		m.delete("gone")
+		m.delete("namesake")
+		for _, name := range []string{"namesake", "new"} {
+			m.create(name)
+			m.put(name, "k", "2")
+			m.put(name, "k", "3")
+		}
+		m.trim()
+		m.follow()()
+		for name, want := range map[string]string{
+			"gone": "1=1 by , gap, 0= by ", "namesake": "1=1 by , gap, 2=3 by ", "new": "gap, 2=3 by ", "quiet": "1=1 by ",
+		} {
+			if told := strings.Join(m.versions(name, "k"), ", "); told != want {
+				m.Errorf("the history of %s is %q, and not %q", name, told, want)
+			}
 		}
 	})
 }

@@ -176,7 +176,9 @@ func (m *model) page(q *pb.ChangesRequest, cursor string) *pb.ChangesResponse {
 		switch {
 		case !wants(h.Tenant) || due[h.Tenant]:
 		case cursor == "" || place < m.trimmed:
-			due[h.Tenant] = true
+			if h.Kind != pb.ChangeQuota {
+				due[h.Tenant] = true
+			}
 		default:
 			page.Items = append(page.Items, h.Change)
 		}
@@ -189,6 +191,12 @@ func (m *model) page(q *pb.ChangesRequest, cursor string) *pb.ChangesResponse {
 			page.Items = append(page.Items, t.reset(name)...)
 		case cursor != "":
 			page.Items = append(page.Items, &pb.Change{Kind: pb.ChangeDeleted, Tenant: name})
+		}
+	}
+	for _, name := range slices.Sorted(maps.Keys(m.now)) { // A walk gives the settings of those that it does not reset.
+		if place < m.trimmed && wants(name) && !due[name] {
+			settings := []*pb.Tenant{m.now[name].describe(name)}
+			page.Items = append(page.Items, &pb.Change{Kind: pb.ChangeSettings, Tenant: name, Tenants: settings})
 		}
 	}
 	page.Next = strings.Join(append([]string{strconv.Itoa(len(m.log))}, page.Damaged...), " ")

@@ -92,8 +92,9 @@ func (h *history) event(e *event.Event) error {
 			h.lacks(fmt.Errorf("the tenant was deleted before the archive had its writes from %s on", Spell(e.Time())))
 		}
 	case pb.ChangeDeleted:
+		h.tellGap(e, "the tenant was deleted")
 		h.tenant, h.seq = nil, 0
-		return h.change(Version{UnixMs: e.Time(), TenantDeleted: true})
+		return h.change(Version{UnixMs: e.Time(), Copied: e.EndsGap(), TenantDeleted: true})
 	case pb.ChangeReset:
 		return h.reset(e, opening)
 	}
@@ -110,10 +111,19 @@ func (h *history) reset(e *event.Event, opening bool) error {
 		return nil
 	case same && e.Seq > h.seq:
 		h.lacks(fmt.Errorf("the tenant's writes %d to %d are in a gap, which ends at %s", h.seq+1, e.Seq, Spell(e.Time())))
+	default:
+		h.tellGap(e, "the tenant was created or replaced")
 	}
 	h.tenant, h.seq = t, e.Seq
 	h.current, h.owed, h.found = e, e.Lines, nil
 	return nil
+}
+
+// tellGap takes an event that begins or ends a tenant. Only a generation's first copy of a new name follows no gap.
+func (h *history) tellGap(e *event.Event, what string) {
+	if e.EndsGap() && (e.WholeUntilMs != 0 || h.tenant != nil) {
+		h.lacks(fmt.Errorf("%s, and the time of that is unknown: %w", what, gap(e.WholeUntilMs, "until "+Spell(e.Time()))))
+	}
 }
 
 // endCopy tells what a copy had, if it is whole and that is news.

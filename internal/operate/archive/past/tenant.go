@@ -40,6 +40,11 @@ func (t *tenantAt) event(e *event.Event) error {
 		t.broken = cmp.Or(t.broken, fmt.Errorf("its copy was not finished until after %s", Spell(e.Time())))
 		t.owed = 0
 	}
+	if e.EndsGap() && e.WholeUntilMs < t.at && t.at < e.Time() {
+		// Equal settings at both ends prove nothing, since a change may have been taken back.
+		t.broken = cmp.Or(t.broken, t.doubt, gap(e.WholeUntilMs, "until "+Spell(e.Time())))
+		return t.end()
+	}
 	switch e.Kind {
 	case pb.ChangeWrite, pb.ChangeErased, event.KindDigest:
 		return t.write(e)
@@ -104,7 +109,7 @@ func (t *tenantAt) isCopied(settings *pb.Tenant) bool {
 
 func (t *tenantAt) endDoubt() { t.passed, t.doubt = cmp.Or(t.doubt, t.passed), nil }
 
-// renew takes a reset or a deletion. One without a date stands for whatever happened while the feed could not follow.
+// renew takes a reset or a deletion.
 func (t *tenantAt) renew(e *event.Event) (err error) {
 	var settings *pb.Tenant
 	if e.Kind == pb.ChangeReset {
@@ -118,11 +123,8 @@ func (t *tenantAt) renew(e *event.Event) (err error) {
 		t.point = snapshot.Point{Epoch: settings.GetEpoch(), Seq: e.Seq, Token: settings.GetToken()}
 		return t.records.clear()
 	}
-	switch {
-	case t.isCopied(settings):
+	if t.isCopied(settings) {
 		t.endDoubt()
-	case e.UnixMs == 0 && e.WholeUntilMs < t.at:
-		t.broken = cmp.Or(t.broken, t.doubt, gap(e.WholeUntilMs, "until "+Spell(e.Time())))
 	}
 	return t.end()
 }
