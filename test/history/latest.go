@@ -27,12 +27,12 @@ func (r *reader) checkLatest(call *Call) {
 		switch {
 		case ack == nil || ack.End >= call.Start || r.mayBeOfUndoneCreation(w):
 			return false
-		case r.during(FalseWord, ack.Start, call.End) != nil || w.fate == lost:
+		case r.during(FalseWord, ack.Start, call.End) != nil || w.fate == lost && r.during(LostDisks, ack.Start, call.End) != nil:
 			return false
 		case w.epoch == epoch && writerOf(epoch) == call.answeredBy():
-			return w.seq > seq && !r.disksLostSince(ack.Start)
+			return w.seq > seq && r.during(LostDisks, ack.Start, call.End) == nil
 		default: // A survivor may still show the epoch from before its takeover.
-			return w.seq > seq && w.fate == survived && !r.mayBeUndone(ack)
+			return (w.seq > seq || w.epoch > epoch) && w.fate == survived && !r.mayBeUndone(ack)
 		}
 	}
 	if i := slices.IndexFunc(r.writes, missed); i >= 0 {

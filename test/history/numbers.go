@@ -101,6 +101,9 @@ func (k stockKeeper) checkNumbers() {
 			for _, first := range takers[n] {
 				sameOrder := first.op == i && contentOf(first.ops) == contentOf(w.ops)
 				inOneOrder := first.line == w.line && w.line != nil
+				if (original != nil && first.fate != lost || first.givenTo != first.write && w.fate != lost) && !k.rivalMayFollow(0) {
+					inOneOrder = true
+				}
 				if !sameOrder && (inOneOrder || !k.mayShareNumbers(first.givenTo, cmp.Or(original, w))) {
 					k.violate(ruleNumbers, fmt.Sprint("number ", n.value, " of ", n.sequence, " was given twice"), first.write, w)
 				}
@@ -122,7 +125,7 @@ func (k stockKeeper) checkKept(original, replay *write) {
 func (k stockKeeper) mayShareNumbers(a, b *write) bool {
 	since := min(a.sent, b.sent)
 	ofUndoneTenant := k.mayBeOfUndoneCreation(a) || k.mayBeOfUndoneCreation(b)
-	createdTwice := len(k.creations) > 0 && (k.rivalMayFollow(0) || k.disksLostSince(0)) || a.fate == lost || b.fate == lost
+	createdTwice := len(k.creations) > 0 && (k.rivalMayFollow(0) || k.disksLostSince(0)) || k.disksLostSince(0) && (a.fate == lost || b.fate == lost)
 	if ofUndoneTenant && createdTwice {
 		return true
 	}
