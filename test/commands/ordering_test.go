@@ -77,4 +77,12 @@ not JSON
 	if was, is := records("shop"), records("copy"); was != is || strings.Count(is, "\n") != 3002 || !strings.Contains(is, `"key":"17"`) {
 		t.Errorf("the copy has %d bytes, and the tenant %d", len(is), len(was))
 	}
+
+	// A takeover could strand the write that passes the backup's numbers (bug 1762).
+	homeport(t, c, "tenant", "create", "empty", "--home", "east")
+	c.Must(c.Cut())
+	said, err = harness.Run(t, "restore", backup, "--tenant", "shop", "--as", "empty", "--yes", "--cluster", c.LayoutPath())
+	if err == nil || !strings.Contains(said, "its sequences could not be restored") {
+		t.Errorf("a restore in a cut ended with %v: %s", err, said)
+	}
 }

@@ -20,16 +20,19 @@ func (t *restoration) passNumbers(ctx context.Context) error {
 	}
 	saved, present, taken := *t.own.Numbers, t.tenant.GetNumbers(), t.backup.Taken.UnixMilli()
 	inPlace := t.own.Creation != nil && *t.own.Creation == t.tenant.Creation && present >= saved
-	repeated := present >= numbering.AfterRestore(saved, taken, taken)
-	if inPlace || repeated {
+	if inPlace {
 		return nil
 	}
 	now := max(time.Now().UnixMilli(), taken)
 	if refusal := generation.CheckDate(now); refusal != nil {
 		return fmt.Errorf("its sequences go on by the date: %w", refusal)
 	}
+	if present >= numbering.AfterRestore(saved, taken, taken) {
+		now = taken // An earlier restore has passed them, but the other region may not have that yet.
+	}
+	// If a takeover stranded this write, the survivor would give the numbers that the restored records have.
 	pass := &pb.Op{Next: &pb.Next{RestoresAbove: numbering.AfterRestore(saved, taken, now)}}
-	last, err := t.commitTo(ctx, t.tenant, []*pb.Op{pass})
+	last, err := t.commitTo(ctx, t.tenant, []*pb.Op{pass}, client.Safe())
 	switch {
 	case errors.Is(err, client.ErrConflict) && saved == 0: // The upgrade is not finished.
 		return nil

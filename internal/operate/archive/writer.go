@@ -51,9 +51,11 @@ func (w *writer) commit(
 	return saved, nil
 }
 
-func (w *writer) commitTo(ctx context.Context, t *pb.Tenant, ops []*pb.Op) (saved *pb.CommitResponse, err error) {
+func (w *writer) commitTo(
+	ctx context.Context, t *pb.Tenant, ops []*pb.Op, options ...client.WriteOption,
+) (saved *pb.CommitResponse, err error) {
 	err = w.underEpoch(ctx, t, func(epoch uint64) (err error) {
-		saved, err = w.commit(ctx, t.Name, ops, client.Epoch(epoch))
+		saved, err = w.commit(ctx, t.Name, ops, append(options, client.Epoch(epoch))...)
 		return err
 	})
 	return saved, err

@@ -100,6 +100,12 @@ const restoreMargin = 10_000_000_000
 // Nothing tells what the backup's tenant has given since. But the calendar gains a generation every 5 s, which is more
 // than any tenant's numbers can, by its writes, takeovers and recoveries together.
 func AfterRestore(highest uint64, takenUnixMs, nowUnixMs int64) uint64 {
-	taken, now := generation.Epochs(generation.OfDate(takenUnixMs)), generation.Epochs(generation.OfDate(nowUnixMs))
+	taken, now := worthOfDate(takenUnixMs), worthOfDate(nowUnixMs)
 	return max(highest, taken) + (now - min(now, taken)) + restoreMargin
+}
+
+// worthOfDate rises with each millisecond, so that a restore also passes one that was made in the same generation.
+func worthOfDate(unixMs int64) uint64 {
+	period := uint64(generation.Period.Milliseconds())
+	return generation.Epochs(generation.OfDate(unixMs)) + uint64(unixMs)%period*(generation.Step/period)
 }

@@ -83,3 +83,14 @@ func TestARestorePassesARecoveryThatFollowedItsBackup(t *testing.T) {
 		t.Errorf("%d was given, and restores go on at %d and %d", given, first, second)
 	}
 }
+
+// Bug 1761.
+func TestARestorePassesOneOfAMomentBefore(t *testing.T) {
+	taken := time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC).UnixMilli()
+	for now := taken; now < taken+12_000; now += 7 {
+		first := AfterRestore(42, taken, now)
+		if ofSame, ofLater := AfterRestore(42, taken, now+1), AfterRestore(43, now, now+1); min(ofSame, ofLater) <= first+limits.CommitOps {
+			t.Fatalf("after %d ms a restore goes on at %d, and the next at %d or %d", now-taken, first, ofSame, ofLater)
+		}
+	}
+}

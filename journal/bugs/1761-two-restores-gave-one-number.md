@@ -1,0 +1,13 @@
+# 1761. Two restores gave one number
+
+**How it showed.** A tenant was deleted and restored in a loop. Two restores 4.2 s apart both went on at 648669300000001.
+
+**Cause.** A restore goes on at a number that follows from the date, and that moved only every 5 s.
+
+**Fix.** It rises by 10,000 with each millisecond, which is more than a tenant can take.
+
+**Left.** The date is that of the machine which restores. One whose calendar is behind an earlier restore's can still give that one's numbers.
+
+**Test.** `TestARestorePassesOneOfAMomentBefore`.
+
+**Found by** an independent test, made by a model.
