@@ -3,7 +3,7 @@
 import { InvalidError, TooLargeError } from "./errors.js";
 
 const requestBytes = 6 << 20;
-const longestText = 8192;
+const longestText = 15 << 10; // a cursor of the feed
 const loneSurrogate = /\p{Surrogate}/u;
 const plain = /^[!-~]+$/;
 // biome-ignore lint/suspicious/noControlCharactersInRegex: It is there to find them.

@@ -8,7 +8,7 @@ from urllib.parse import quote
 from .errors import InvalidError, TooLargeError
 
 _REQUEST_BYTES = 6 << 20
-_LONGEST_TEXT = 8192
+_LONGEST_TEXT = 15 << 10  # a cursor of the feed
 _UNFIT_FOR_HEADER = re.compile(r"[\x00-\x1f\x7f]|^ | $|^$")
 
 
