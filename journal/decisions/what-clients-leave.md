@@ -23,6 +23,8 @@ Every piece now reports how long it took to apply, so the same rule paces a drai
 | **A pace in proportion to what is spare** | Chosen. It remembers nothing, and a wrong guess at the overhead only shifts the balance |
 
 The amount under way grows with the length of a round, but only in proportion to spare cores. A share that grew whatever the cores did was tried before, and lost a fifth of the reads.
+We first let it reach 4,096 by the speed of applying alone. In `TestRecoveryUnderLoad`, a slow node then took on seconds of work and lost its lead. Beyond 512 it is now also bounded by
+what the node has lately finished in 40 ms. The figures below are from before that.
 
 ## No shard alone
 

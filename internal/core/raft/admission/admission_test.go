@@ -547,7 +547,7 @@ func TestTwoLargeStepsGoAtOnceOnlyOnANodeWithNoClientsAndCoresToSpare(t *testing
 		begun := 0
 		for range 3 {
 			n.Spare.Await(func() {
-				n.Spare.Begin(2 * mostShare)
+				n.Spare.Begin(4 * unprovenShare)
 				begun++
 			})
 		}

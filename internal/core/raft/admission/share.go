@@ -20,8 +20,11 @@ const (
 	// assuredSparePace is in cost a second. It is what a full cell gets, if its rounds are short enough.
 	assuredSparePace = 12_500
 	// The assured share is what the node applies in shareTime. The least is one batch of the link.
-	shareTime                  = 2500 * time.Microsecond
-	leastShare, mostShare Cost = 64, 4096
+	shareTime       = 2500 * time.Microsecond
+	leastShare Cost = 64
+	// Beyond unprovenShare, it is no more than the node has lately finished in windowTime. The time that applying takes
+	// may be a small part of what a piece costs, and a node that took on too much would lose its lead.
+	unprovenShare Cost = 512
 	// spareForASecond is in cores. It is well under one, since it must hold while two pieces are under way.
 	spareForASecond = 0.2
 	// remoteShares is for a node whose clients are all in the other region, as in one that has just returned. They
@@ -54,8 +57,10 @@ func (c *Control) spareSpeed() float64 {
 // full machines.
 func (c *Control) share() Cost {
 	seconds := max(shareTime.Seconds(), c.spareThreads()*min(c.writes.roundTime.mean, windowTime).Seconds())
-	return min(max(leastShare, Cost(c.spareSpeed()*seconds)), mostShare)
+	return min(max(leastShare, Cost(c.spareSpeed()*seconds)), c.mostShare())
 }
+
+func (c *Control) mostShare() Cost { return max(unprovenShare, c.window) }
 
 // space follows the start of a piece of work, and puts off the next by the time that it is worth. Time that was lost in
 // waiting for a round may be made up.
@@ -90,7 +95,7 @@ func (l *TurnQueue) window() Cost {
 	case c.clientsWrite():
 		return c.share()
 	case c.remoteClientsWrite():
-		return remoteShares * c.share()
+		return min(remoteShares*c.share(), c.mostShare())
 	default:
 		return min(c.window, c.appliedIn(windowTime))
 	}
