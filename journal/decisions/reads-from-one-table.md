@@ -70,7 +70,7 @@ The gate counted as crowded whenever 16 goroutines waited, so with 64 connection
 
 ## Results
 
-Both sets ran on 32 virtual cores of an AMD EPYC, old and new in turn, with two trials side by side on separate cores. No answer was wrong.
+All three sets ran on 32 virtual cores of an AMD EPYC, old and new in turn, with two trials side by side on separate cores. No answer was wrong.
 
 ```sh
 cell="benchmarks/cell/run -memory 4GiB -tenants 10000 -records 400000 -seconds 8"
@@ -96,10 +96,21 @@ Neither build kept up with 600,000 gets a second.
 | New | 11.9, 6.6, 6.4 | 106 with 16% missed, 65, 65 | 3.11, 3.01, 3.17 | 19.6, 29.5, 33.4 |
 | New, with the old client | 7.1, 5.9, 6.0 | 70, 62, 63 | | |
 | Medians, new over old | 0.67 | 0.65 | 0.83 | 1.37 |
-| The target | 0.4: **missed** | 0.65: at the edge | lower: met | 2: **missed** |
+| The target | 0.4: **missed** | 0.65: at the edge, and missed below | lower: met | 2: **missed** |
 
 A profile of the worst run had two fifths of a follower's time in tasks, and seven tenths for lists. Each pause of the host made a turn look slow, or left the next message waiting, and reads then went the dearer way.
 The 10 ms of patience came of that, as did trying hot records after a slow turn. Both were tried only on four crowded cores, twice in turn at half these rates: tasks took 0 and 14% of gets' time before and none after, and 6 and 40% of lists' before and 9 and 13% after.
+
+**With both, against `af4c072f`,** at `af469ded`, on a calmer host, for 6 s and 2 s. These are the figures to go by.
+
+| | A get, µs | A list of 20, µs | HTTP gets a second, thousands | Gets of 50 KB a second, thousands | Lists of 1,000 a second |
+|---|---|---|---|---|---|
+| `af4c072f` | 10.4, 9.0, 8.4 | 135, 87, 83 | 21.3, 23.5, 23.7 | 12.8, 13.3, 13.3 | 1,306, 1,315, 1,377 |
+| New | 6.2, 6.1, 6.1 | 61, 62, 62 | 27.1, 30.7, 34.5 | 18.6, 17.7, 17.9 | 1,253, 1,299, 1,468 |
+| Medians, new over old | 0.68: **missed** | 0.71: **missed** | 1.30: **missed** | 1.34 | 0.99 |
+
+The last two columns are the Go client's rows of `benchmarks/interfaces`. A long page gains nothing, perhaps since a scan unpacks only 128 records for the table.
+**No ratio is better than in the first set, and HTTP's is worse** (1.57 there). So nothing that came after that set is shown to gain on this machine. Time the gate's rule by itself next, and take it out if it loses.
 
 ## Where the rest goes
 
@@ -131,4 +142,4 @@ Of an HTTP get at the node, 38% is system calls, nearly all of it the write that
 - A cache of whole pages. The busiest tenants are written many times a second, so it would help only a benchmark with no writes.
 - Entries made by writes, for records that nobody has read. They would spare this benchmark its first reads, and cost all six copies a miss of the processor's cache for each write.
 
-**Not measured:** what writing through costs a write, documents of 50 KB, pages of 1,000, and data that outgrows memory.
+**Not measured:** what writing through costs a write, and data that outgrows memory.
