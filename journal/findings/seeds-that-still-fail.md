@@ -30,3 +30,5 @@ Its snapshot replaced the other two replicas, so all three lacked the same value
 | 1061003835 | Two values of East's directory stay lost |
 
 Seed 11000013 failed on `64c65d0f`, where West's copy of its own log ended in one more expiry than East's. The two are read one after the other, so we take that for a race of the check.
+
+Seeds 142000000237 and 142000000293 failed shortly after `2f4cc2a6`, and were not traced. They have since taken other courses.
