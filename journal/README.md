@@ -238,6 +238,7 @@ sketch that we began from, and *the peak* is [benchmarks/workloads/peak.json](..
 - [Earlier audits](findings/earlier-audits.md): the audit on 17 machines, and old sweeps and torture runs
 - [What the fixes of 0.3.0 cost](findings/what-the-fixes-cost.md)
 - [Seeds that still fail](findings/seeds-that-still-fail.md)
+- [Checks that became looser](findings/checks-that-became-looser.md)
 - [The write tail on one machine](findings/the-tail-on-one-machine.md): the shared disk showed, and training did not
 - [Seeds that asked too much](findings/seeds-that-asked-too-much.md)
 - [Strict checks of records](findings/strict-checks-of-records.md)
