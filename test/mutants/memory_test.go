@@ -28,17 +28,17 @@ var memoryMutants = []mutant{
 	{
 		"tenants: let a slow fetch overwrite a newer row",
 		[]edit{{"shard/cache/tenants.go", "defer x.mu.Unlock()\n\tif r := t.Behind.Load(); r != nil {", "defer x.mu.Unlock()\n\tif r := t.Behind.Load(); false {"}},
-		catcher{"internal/core/shard", "TestASlowFetchDoesNotCacheAnOldRow"},
+		catcher{"internal/core/shard/cache", "TestASlowFetchDoesNotCacheAnOldRow"},
 	},
 	{
 		"tenants: fill an entry that was evicted",
 		[]edit{{"shard/cache/tenants.go", "if !t.evicted {\n\t\tt.setRow(r)", "if true {\n\t\tt.setRow(r)"}},
-		catcher{"internal/core/shard", "TestASlowFetchDoesNotCacheAnOldRow"},
+		catcher{"internal/core/shard/cache", "TestASlowFetchDoesNotCacheAnOldRow"},
 	},
 	{
 		"tenants: evict a row that a batch has changed",
 		[]edit{{"shard/cache/tenants.go", " && !t.pinned.Load()", ""}},
-		catcher{"internal/core/shard", "TestARowThatABatchIsChangingStaysCached"},
+		catcher{"internal/core/shard/cache", "TestARowThatABatchIsChangingStaysCached"},
 	},
 	{
 		"tenants: apply every shard's takeover at once",
