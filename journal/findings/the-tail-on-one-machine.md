@@ -26,3 +26,18 @@ Its `benchmarks/cell/causes` offers the whole peak for 10 s, on 1.5 million reco
 processor time, and 13% of a follower's when it only writes.
 
 **Nothing was changed.** Checkpoints already rest after 400 µs, write back in steps, and give up their thread for a sync.
+
+## After the other changes
+
+`benchmarks/cell/run -seconds 12 peak` on the same kind of machine, three times in turn. Each commit ran its own generator, and so its own client. Nothing was missed, and no answer was wrong.
+
+| | `af4c072f` | `bdffeac2` | Ratio of medians | Target |
+|---|---|---|--:|--:|
+| Write p99, ms | 93.7, 18.4, 11.4 | 17.4, 14.5, 19.6 | 0.94 | 0.5 |
+| Write p50, ms | 6.9, 5.5, 4.7 | 6.8, 5.8, 5.8 | 1.06 | |
+| Read p50, ms | 4.1, 3.8, 3.7 | 2.1, 2.2, 2.1 | 0.56 | 0.5 |
+| Read p99, ms | 13.3, 9.6, 9.3 | 7.7, 7.5, 7.4 | 0.78 | 0.5 |
+| Server cores | 11.5, 11.2, 11.9 | 10.5, 10.7, 10.6 | 0.92 | 0.6 |
+| The generator's cores | 6.3, 5.3, 5.5 | 6.6, 6.6, 6.6 | 1.2 | |
+
+Every target is missed, and writes show no gain. The generator takes about as much more as the servers take less.
