@@ -10,7 +10,7 @@ A second reader, which was a model, went through the changes to existing tests u
 | `d4b4d45a` | After lost disks a replay can have a lost write's number (seed 17000019). The checker and the manual allow that | Refuse such replays |
 | `30882451` | The checker stops foreseeing a guard's pass after any replayed put, delete or merge of its record | Count only replays that found another document |
 | `729ac41e` | Before an upgrade, a leader whose disk takes 200 ms may go on leading. The story's disk now takes 1 s | Restore 200 ms |
-| `729ac41e` | Items may be emptied after two days, where the manual says one | Demand emptied items after the first leap |
+| `729ac41e` | Items may be emptied after two days, where it was one. The manual now says so | Demand emptied items after the first leap |
 | `723de2a9` | The stale follower of `catchup_test.go` may no longer count as current when it is asked | Demand that deadline in the first subtest |
 | `9420ca6e` | An item's refusal by a unique index is believed | Demand a record that clashes |
 | `033fb36b` | A quarter of the writes may be counted twice after old disks | Compare with the union of both logs |
