@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"maps"
@@ -125,6 +126,21 @@ func (l *life) write(t *testing.T, through *client.Client, stop context.Context)
 	}
 }
 
+// awaitWrite returns once a write that is first sent from now on has been acknowledged.
+func (l *life) awaitWrite(t *testing.T) {
+	now := time.Now().UnixMilli()
+	harness.Eventually(t, l.name+" takes a write", func() error {
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		for _, write := range l.writes {
+			if write.sent > now {
+				return nil
+			}
+		}
+		return errors.New("none has been acknowledged")
+	})
+}
+
 // check judges a tenant that was restored to a time.
 func (l *life) check(t *testing.T, at int64, seq uint64, records map[string]string) {
 	want := map[string]string{}
@@ -215,8 +231,9 @@ func TestRandomTenantsAreRestoredToRandomMomentsOfABadDay(t *testing.T) {
 	s.open("shop-4", pb.West)
 	homeport(t, c, "move", "shop-1", "--to", "east")
 	c.Must(c.Cut())
-	time.Sleep(time.Second)
+	s.lives[0].awaitWrite(t)
 	c.Must(c.Kill("east"))
+	s.lives[0].awaitWrite(t) // West has taken over. A link that healed sooner would deliver what it has held.
 	c.Must(c.Heal())
 	a.awaitPast(time.Now()) // It has lost its region, and goes on in the other.
 	c.Must(c.Start("east"))
