@@ -92,5 +92,8 @@ func Same(a, b *pb.IndexDefinition) bool {
 
 // Tag is a short hash of a definition. A cursor begins with it, so that it is not taken for one of another index.
 func Tag(d *pb.IndexDefinition) string {
-	return fmt.Sprintf("%08x", uint32(xxh3.HashString(fmt.Sprint(d.Unique, d.Prefix, "\x00", strings.Join(d.Fields, "\x00")))))
+	return fmt.Sprintf(TagStart+"%08x", uint32(xxh3.HashString(fmt.Sprint(d.Unique, d.Prefix, "\x00", strings.Join(d.Fields, "\x00")))))
 }
+
+// TagStart begins every tag, and no record's key. So neither a plain list nor an index takes the other's cursor.
+const TagStart = "\x01"

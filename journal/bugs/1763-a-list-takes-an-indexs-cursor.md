@@ -1,11 +1,11 @@
 # 1763. A list takes an index's cursor
 
-**Open.**
+**How it showed.** A plain list that was given the cursor of an index's page answered 200, from the middle of the list.
 
-**How it shows.** A plain list that is given the cursor of an index's page answers 200, from the middle of the list. It should be `invalid`.
+**Cause.** Both kinds of cursor are a key, and nothing asked whether a plain list's could be a record's.
 
-**Cause, not checked.** Both kinds of cursor are a key, and do not say what they are a place in.
+**Fix.** An index's begins with a control character, which no key has, and a plain list refuses that. Released cursors are keys, and are spelled as before.
 
-**Test.** `TestAPlainListRefusesAnIndexsCursor`, which is expected to fail.
+**Test.** `TestAPlainListRefusesAnIndexsCursor`.
 
 **Found by** an independent test, made by a model.

@@ -4,12 +4,10 @@ import (
 	"testing"
 
 	pb "tidewell.dev/homeport/proto/homeportv1"
-	"tidewell.dev/homeport/test/knownissue"
 	. "tidewell.dev/homeport/test/stories"
 )
 
 func TestAPlainListRefusesAnIndexsCursor(t *testing.T) {
-	knownissue.Expect(t, 1763, "a plain list took an index's cursor")
 	c := shop(t)
 	c.Must(East, define("seats", false, "/seat"))
 	c.Must(East, together(seat("a", 1), seat("b", 2)))

@@ -1,11 +1,14 @@
 package reads
 
 import (
+	"strings"
+
 	"tidewell.dev/homeport/internal/core/shard/apply"
 	"tidewell.dev/homeport/internal/core/shard/cache"
 	"tidewell.dev/homeport/internal/core/shard/keyspace"
 	"tidewell.dev/homeport/internal/core/storage"
 	"tidewell.dev/homeport/internal/core/storage/compression"
+	"tidewell.dev/homeport/internal/index"
 	"tidewell.dev/homeport/internal/limits"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
@@ -63,6 +66,9 @@ func spanOf(q *pb.ListRequest) (first, end string) {
 func (r *Reading) pageOfList(q *pb.ListRequest, from storage.Reader, moment string) (*pb.ListResponse, *pb.Error) {
 	if q.Index != nil {
 		return r.pageOfIndex(q, from, moment)
+	}
+	if cursor, _ := pb.ParseListCursor(q.Cursor); strings.HasPrefix(cursor.Key, index.TagStart) {
+		return nil, BadCursor()
 	}
 	return r.pageOfRecords(q, from, moment), nil
 }
