@@ -10,7 +10,7 @@
 
 **Not chosen.** Comparing the settings at both ends would spare idle tenants, but miss a change that was taken back. The refusal costs little: it names the last time before the gap, at which an idle tenant has the same records.
 
-**What remains.** A tenant that had no write in a missing or damaged file is still restored past it, with a warning that a change of settings would be missed.
+**Later.** [A lost file could hide a setting too](1764-a-restore-past-a-lost-file-can-miss-a-setting.md).
 
 **Test.** `TestAQuotaThatWasSetInAGapIsNotMissed` in `internal/operate/archive/follow`. Its model of the feed had not given undated settings, and now does. `TestAGapIsRefusedForEveryTenant` replaces a test which demanded that an idle tenant be restored.
 

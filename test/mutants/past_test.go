@@ -18,6 +18,8 @@ var pastMutants = []mutant{
 		"flaw := cmp.Or(t.broken, t.doubt)", "flaw := t.broken", spoiledFile),
 	oneEdit("past: take any later copy for proof that a hole had no write", inArchive+"past/tenant.go",
 		" && settings.Token == t.point.Token", "", archiveTest("TestAMissingFileSparesATenantWhoseNextWriteOrCopyComesMuchLater")),
+	oneEdit("past: pass a hole that may have changed settings", inArchive+"past/tenant.go",
+		"case in.mayChangeSettings:", "case false:", archiveTest("TestAQuotaThatWasSetInASpoiledFileIsNotMissed")),
 	oneEdit("past: restore a tenant that the feed leaves out", inArchive+"past/tenant.go",
 		"damaged && (", "damaged && false && (", archiveTest("TestATenantWithADamagedRecordHoldsUpNoOther")),
 	oneEdit("past: believe a date in the future", inArchive+"event/event.go",

@@ -58,9 +58,6 @@ func (f *restoreFlags) openArchive(s *session.Session, dir string) (source, erro
 	if err != nil {
 		return source{}, errors.Join(fmt.Errorf("nothing was changed: %w", err), file.Close())
 	}
-	for _, warning := range moment.Warnings {
-		s.Note("Warning: %s.", warning)
-	}
 	f.tenants = slices.DeleteFunc(f.tenants, func(tenant string) bool {
 		_, kept := moment.Seqs[tenant]
 		return !kept

@@ -66,6 +66,16 @@ func (g Generation) numberBefore(number uint64) uint64 {
 	return 0
 }
 
+// First returns the oldest file, or nil.
+func (c Chain) First() *File {
+	for _, link := range c {
+		if link.File != nil {
+			return link.File
+		}
+	}
+	return nil
+}
+
 // Last returns the newest file, or nil.
 func (c Chain) Last() *File {
 	for _, link := range slices.Backward(c) {

@@ -43,6 +43,9 @@ type Summary struct {
 	Parts []Part `json:"parts"`
 	// Damaged has the tenants that the feed leaves out, each with the time until which the archive has it whole.
 	Damaged map[string]int64 `json:"damaged,omitempty"`
+	// SettingsChanges counts the generation's events so far that may have changed a tenant's settings. A later write
+	// shows whether a lost file had writes of its tenant, but only this shows whether it had such an event.
+	SettingsChanges int64 `json:"settings_changes"`
 	// Busiest is the most bytes of lines that one tenant has in the file.
 	Busiest int64 `json:"busiest_bytes"`
 	// CopyDue says that the generation has a flaw, which only a new one mends.

@@ -27,6 +27,8 @@ type pageOfLines struct {
 	renewed []string
 	// undated counts those of them that stand for writes which the feed could not give.
 	writes, records, undated int64
+	// settingsChanges is as in a folder.Summary.
+	settingsChanges int64
 }
 
 type tenantsRun struct {
@@ -76,7 +78,11 @@ func (p *pageOfLines) count(c *pb.Change) {
 		p.renewed = append(p.renewed, c.Tenant)
 		if c.UnixMs == 0 {
 			p.undated++
+			p.settingsChanges++
 		}
+	case pb.ChangeErased:
+	default:
+		p.settingsChanges++
 	}
 }
 
@@ -128,6 +134,7 @@ func (b *batch) advance(partition int, page *pageOfLines) {
 	s := &b.summary
 	b.noteDamaged(page, s.Parts[partition].Through)
 	s.Parts[partition] = folder.Part{Cursor: page.Next, Through: page.through}
+	s.SettingsChanges += page.settingsChanges
 	s.CopyDue = s.CopyDue || page.Undone // Tenants may be gone that no item has named.
 	if s.Started == 0 {
 		s.Started = page.latest

@@ -366,6 +366,30 @@ func TestAMissingFileSparesATenantWhoseNextWriteOrCopyComesMuchLater(t *testing.
 	})
 }
 
+func TestAQuotaThatWasSetInASpoiledFileIsNotMissed(t *testing.T) {
+	for how, spoil := range spoil {
+		t.Run(how, func(t *testing.T) {
+			story(t, func(m *model) {
+				m.create("acme")
+				stop := m.follow()
+				before := time.Now()
+				time.Sleep(2100 * time.Millisecond)
+				quota := &pb.Tenant{Name: "acme", OwnQuota: true, MaxBytes: new(uint64(1000))}
+				m.happen(&pb.Change{Kind: pb.ChangeQuota, Tenant: "acme", Tenants: []*pb.Tenant{quota}})
+				time.Sleep(time.Second)
+				spoiled := m.lastFile()
+				time.Sleep(2 * time.Second)
+				m.put("acme", "k", "1")
+				after := time.Now()
+				stop()
+				spoil(m.path(spoiled))
+				m.has(before)
+				m.refuses(after, "acme", spoiled.String())
+			})
+		})
+	}
+}
+
 func TestAFileThatIsSpoiledUnderARunningFollowerIsMended(t *testing.T) {
 	for how, spoil := range spoil {
 		t.Run(how, func(t *testing.T) {

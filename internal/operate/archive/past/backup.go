@@ -24,8 +24,6 @@ type Moment struct {
 	Seqs map[string]uint64
 	// LeftOut says which tenants it lacks, and why.
 	LeftOut []error
-	// Warnings name the holes that some of its tenants were followed past.
-	Warnings []string
 }
 
 // ErrNoTenant means that a tenant which was asked for did not exist at the time.
@@ -49,8 +47,7 @@ type backup struct {
 	composer *archive.Composer
 	seqs     map[string]uint64
 	// leftOut is by its text, since many tenants may meet one hole.
-	leftOut  map[string]error
-	warnings map[string]bool
+	leftOut map[string]error
 }
 
 // Backup writes the named tenants as they were at a time, or all that existed then. It calls progress after each.
@@ -64,7 +61,7 @@ func (a *Archive) Backup(ctx context.Context, to io.Writer, at time.Time, names 
 	defer func() { next.close() }()
 	b := &backup{
 		at: at.UnixMilli(), last: g.last, links: g.links, bearing: len(g.links), progress: progress,
-		seqs: map[string]uint64{}, leftOut: map[string]error{}, warnings: map[string]bool{},
+		seqs: map[string]uint64{}, leftOut: map[string]error{},
 	}
 	b.next = sync.OnceValue(func() *generation {
 		next = a.after(g)
@@ -80,7 +77,7 @@ func (a *Archive) Backup(ctx context.Context, to io.Writer, at time.Time, names 
 		}
 		return b.addAll(ctx)
 	})
-	moment := &Moment{Seqs: b.seqs, Warnings: slices.Sorted(maps.Keys(b.warnings))}
+	moment := &Moment{Seqs: b.seqs}
 	for _, text := range slices.Sorted(maps.Keys(b.leftOut)) {
 		moment.LeftOut = append(moment.LeftOut, b.leftOut[text])
 	}
@@ -226,9 +223,6 @@ func (w *worker) add(name string, ifAbsent error) error {
 func (w *worker) compose(name string, t *tenantAt) error {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if t.passed != nil {
-		w.warnings[t.passed.Error()+"; a change of settings in it would be missed"] = true
-	}
 	w.seqs[name] = t.point.Seq
 	w.progress(len(w.seqs))
 	if err := w.composer.Tenant(t.settings, t.point); err != nil {

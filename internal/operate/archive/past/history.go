@@ -168,7 +168,7 @@ func (h *history) record(r event.Record) (err error) {
 	return h.take(Version{Value: value, Epoch: e.Epoch, Seq: e.Seq, UnixMs: e.Time(), By: e.By, ReplayOf: e.ReplayOf})
 }
 
-func (h *history) hole(hole *folder.Hole, _ int64) error {
+func (h *history) hole(hole *folder.Hole, _ link) error {
 	err := h.endCopy()
 	h.current = nil
 	h.lacks(hole)

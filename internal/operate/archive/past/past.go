@@ -134,6 +134,8 @@ type link struct {
 	hole   *folder.Hole
 	// after is the Through of the last file before it, or zero.
 	after int64
+	// mayChangeSettings is false if the sound files show that no event in it changed any tenant's settings.
+	mayChangeSettings bool
 }
 
 func (a *Archive) open(i int) (*generation, error) {
@@ -148,11 +150,12 @@ func (a *Archive) open(i int) (*generation, error) {
 		return nil, fmt.Errorf("%w: its generation has been deleted meanwhile", ErrNotKept)
 	}
 	g := &generation{last: chain.Last()}
-	var after int64
-	for _, l := range chain {
+	var after, settingsChanges int64
+	for i, l := range chain {
 		next := link{hole: l.Hole, after: after}
+		next.mayChangeSettings = chain[i:].First().SettingsChanges != settingsChanges
 		if l.File != nil {
-			after = l.File.Through()
+			after, settingsChanges = l.File.Through(), l.File.SettingsChanges
 			next.reader, err = l.File.Open()
 		}
 		if errors.As(err, &next.hole) {
@@ -190,8 +193,8 @@ func (g *generation) close() {
 type visitor interface {
 	event(*event.Event) error
 	record(event.Record) error
-	// hole takes the time through which all that came before it is whole.
-	hole(h *folder.Hole, after int64) error
+	// hole takes the link that it is, or is in.
+	hole(h *folder.Hole, in link) error
 	// needsEachWriteAfter returns a time. A digest will do for writes that are none of them later.
 	needsEachWriteAfter() int64
 }
@@ -206,7 +209,7 @@ func visit(links []link, tenant string, v visitor) error {
 			err = visitFile(l.reader, tenant, v)
 		}
 		if hole, isHole := errors.AsType[*folder.Hole](err); isHole {
-			err = v.hole(hole, l.after)
+			err = v.hole(hole, l)
 		}
 		if errors.Is(err, errEnough) {
 			return nil

@@ -29,8 +29,6 @@ type tenantAt struct {
 	broken error
 	// doubt is a hole that may have had writes. The next write shows whether it did.
 	doubt error
-	// passed is a hole that had no write of the tenant's, but may have had a change of its settings.
-	passed error
 	// ended says that an event after the time has been met.
 	ended bool
 }
@@ -77,7 +75,7 @@ func (t *tenantAt) event(e *event.Event) error {
 
 func (t *tenantAt) write(e *event.Event) error {
 	if t.isNext(e) {
-		t.endDoubt()
+		t.doubt = nil
 	} else {
 		t.broken = cmp.Or(t.broken, t.doubt, fmt.Errorf("it lacks writes before seq %d", e.FirstSeq()))
 	}
@@ -107,8 +105,6 @@ func (t *tenantAt) isCopied(settings *pb.Tenant) bool {
 	return settings != nil && t.settings != nil && settings.Token == t.point.Token
 }
 
-func (t *tenantAt) endDoubt() { t.passed, t.doubt = cmp.Or(t.doubt, t.passed), nil }
-
 // renew takes a reset or a deletion.
 func (t *tenantAt) renew(e *event.Event) (err error) {
 	var settings *pb.Tenant
@@ -124,7 +120,7 @@ func (t *tenantAt) renew(e *event.Event) (err error) {
 		return t.records.clear()
 	}
 	if t.isCopied(settings) {
-		t.endDoubt()
+		t.doubt = nil
 	}
 	return t.end()
 }
@@ -155,12 +151,14 @@ func (t *tenantAt) record(r event.Record) error {
 	return t.records.set(r)
 }
 
-func (t *tenantAt) hole(h *folder.Hole, after int64) error {
+func (t *tenantAt) hole(h *folder.Hole, in link) error {
 	switch {
 	case t.owed > 0:
 		t.broken, t.owed = cmp.Or(t.broken, error(h)), 0
-	case after >= t.at:
+	case in.after >= t.at:
 		return errEnough
+	case in.mayChangeSettings:
+		t.broken = cmp.Or(t.broken, error(h))
 	default:
 		t.doubt = cmp.Or(t.doubt, error(h))
 	}
@@ -190,11 +188,11 @@ func (w witness) event(e *event.Event) error {
 	switch e.Kind {
 	case pb.ChangeWrite, pb.ChangeErased:
 		if w.t.isNext(e) && e.Time() > w.t.at {
-			w.t.endDoubt()
+			w.t.doubt = nil
 		}
 	case pb.ChangeReset:
 		if settings, err := e.ParseSettings(); err == nil && w.t.isCopied(settings) {
-			w.t.endDoubt()
+			w.t.doubt = nil
 		}
 	case pb.ChangeDeleted:
 	default:
@@ -203,6 +201,6 @@ func (w witness) event(e *event.Event) error {
 	return errEnough
 }
 
-func (witness) record(event.Record) error      { return nil }
-func (witness) hole(*folder.Hole, int64) error { return nil }
-func (witness) needsEachWriteAfter() int64     { return math.MinInt64 }
+func (witness) record(event.Record) error     { return nil }
+func (witness) hole(*folder.Hole, link) error { return nil }
+func (witness) needsEachWriteAfter() int64    { return math.MinInt64 }
