@@ -28,7 +28,7 @@ func (k *keeper) mayBeConfirmed() bool {
 // noteMemory runs on each answer of the founding that this directory deals with.
 func (k *keeper) noteMemory(a *leasepb.RegionAnswer) {
 	k.remoteInForce = k.remoteInForce || a.GetFounding().GetLeased() || a.GetFreshWord()
-	k.metAsNew = k.metAsNew || k.isNew() && !a.GetEstablished()
+	k.metAsNew = k.metAsNew || k.isNew() && (!a.GetEstablished() || k.awaitsFirstConfirmation())
 	if k.remoteInForce || k.metAsNew {
 		k.namedClaim = max(k.namedClaim, claimOfService)
 	}

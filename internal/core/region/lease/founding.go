@@ -65,7 +65,7 @@ type foundings struct {
 	remoteWaited bool
 	// remoteInForce says that it has answered this leader while it had a lease or a fresh word of an operator's. See confirmation.go.
 	remoteInForce bool
-	// metAsNew says that it has answered while neither region had ever had a lease.
+	// metAsNew says that it has answered while neither region had ever had a lease, or under the order to found both.
 	metAsNew bool
 	// firstAsked is when each incarnation of the other region's directory first asked this leader.
 	firstAsked map[uint64]machine.Instant

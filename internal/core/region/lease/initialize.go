@@ -27,6 +27,13 @@ func (k *keeper) unfounded() bool {
 // isNew reports whether this directory may go on as the first of a cluster that has just been founded.
 func (k *keeper) isNew() bool { return k.founding && !k.hasOlderShards && !k.unfounded() }
 
+// awaitsFirstConfirmation reports whether the order still speaks for this directory: it has never been confirmed, and
+// both directories are the histories that the order names, so neither has forgotten anything since. The other may have
+// been confirmed first, and have a new leader, which cannot know that the region has never had a lease.
+func (k *keeper) awaitsFirstConfirmation() bool {
+	return k.leaseRecord.GetIncarnation() == 0 && k.initialized()
+}
+
 // initialized reports whether either region was ordered to found a cluster with these two directories.
 func (k *keeper) initialized() bool {
 	names := func(order []uint64) bool {
