@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"math"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -17,7 +16,6 @@ import (
 
 	"tidewell.dev/homeport/internal/bench/results"
 	"tidewell.dev/homeport/internal/clusterfile"
-	"tidewell.dev/homeport/internal/machine"
 	"tidewell.dev/homeport/internal/system/clock"
 )
 
@@ -93,35 +91,6 @@ func printUsage(nodes []nodeUsage, p results.Phase) {
 			u.node.Name, u.role(), 1e6*cpu/requests, u.rise("go_memstats_mallocs_total")/requests,
 			u.rise("go_memstats_alloc_bytes_total")/requests, cpu/p.Seconds, u.after["go_sched_gomaxprocs_threads"])
 	}
-	for _, u := range nodes {
-		if u.leads() {
-			fmt.Printf("Mean ms (and p99 at most) at %s:%s\n", u.node.Name, u.stages())
-		}
-	}
-}
-
-func (u nodeUsage) stages() string {
-	var text strings.Builder
-	for stage := range machine.Stages {
-		label := fmt.Sprintf("{stage=%q}", stage)
-		count := u.rise("homeport_write_stage_seconds_count" + label)
-		mean := u.rise("homeport_write_stage_seconds_sum"+label) / max(count, 1)
-		fmt.Fprintf(&text, " %v %.2f (%.3g)", stage, 1000*mean, 1000*u.bound(stage, 0.99*count))
-	}
-	return text.String()
-}
-
-// bound returns the lowest bound of a stage's histogram that so many of its times were within.
-func (u nodeUsage) bound(stage machine.Stage, count float64) float64 {
-	lowest := math.Inf(1)
-	for metric := range u.after {
-		text, found := strings.CutPrefix(metric, fmt.Sprintf("homeport_write_stage_seconds_bucket{stage=%q,le=", stage))
-		bound, err := strconv.ParseFloat(strings.Trim(text, `"}`), 64)
-		if found && err == nil && u.rise(metric) >= count {
-			lowest = min(lowest, bound)
-		}
-	}
-	return lowest
 }
 
 func (c *cluster) metrics(ctx context.Context, node clusterfile.Node) (map[string]float64, error) {

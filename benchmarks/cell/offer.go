@@ -73,7 +73,7 @@ func (c *cluster) measure(ctx context.Context, t traffic, rate float64) (results
 	report.Summarize(os.Stdout)
 	p := report.Phases[0]
 	printUsage(nodes, p)
-	c.costs = describeCosts(nodes, p.Seconds)
+	c.costs = describeCosts(nodes, p.Seconds) + describeStages(nodes)
 	return p, errors.Join(err, watchErr)
 }
 

@@ -31,8 +31,10 @@ type Machine interface {
 	ProcessorTime() time.Duration
 	// Log returns the process's logger. Safe from any goroutine.
 	Log() *slog.Logger
-	// Observe tells the metrics how long a stage of a write took.
-	Observe(stage Stage, took time.Duration)
+	// ObserveWrite tells the metrics where a write spent its time.
+	ObserveWrite(Timeline)
+	// ObserveSync tells them how long one sync of the Raft log took, until the loop knew.
+	ObserveSync(took time.Duration)
 
 	// Send hands body over and returns at once. A message may be lost, or arrive very late. Those
 	// to one peer on one lane arrive at most once and, unless a connection breaks, in order.

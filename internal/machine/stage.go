@@ -1,13 +1,15 @@
 package machine
 
+import "time"
+
 // Stage is a part of the time that a write takes at its shard's leader. All but the last follow one another.
 type Stage uint8
 
-// The first two are timed for each write, and the others for each Raft entry or sync, which holds several.
+// The stages.
 const (
-	// StageIntake is a client's write waiting for the loop.
+	// StageIntake is a client's write being compressed, and waiting for the loop.
 	StageIntake Stage = iota
-	// StageAdmission lasts until it is proposed, and includes compressing it.
+	// StageAdmission lasts until it is proposed.
 	StageAdmission
 	// StageRound is the wait for the next round of proposals.
 	StageRound
@@ -19,7 +21,7 @@ const (
 	StageApply
 	// StageAnswer is the job's result waiting for the loop, which answers.
 	StageAnswer
-	// StageSync is one sync of the Raft log, on any replica, until the loop knows. It is a part of replication.
+	// StageSync is the part of replication before the leader's own log has it. The rest is the wait for a follower.
 	StageSync
 
 	// Stages is how many there are.
@@ -28,4 +30,15 @@ const (
 
 func (s Stage) String() string {
 	return [Stages]string{"intake", "admission", "round", "replication", "apply_queue", "apply", "answer", "sync"}[s]
+}
+
+// Timeline is how long one write took in each stage.
+type Timeline [Stages]time.Duration
+
+// Total is the write's whole time at its leader.
+func (t *Timeline) Total() (sum time.Duration) {
+	for _, took := range t[:StageSync] {
+		sum += took
+	}
+	return sum
 }

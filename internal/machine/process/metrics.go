@@ -45,7 +45,7 @@ func topicName(topic machine.Topic) string { return topicNames[known(topic)] }
 
 type metrics struct {
 	turns       prometheus.Histogram
-	stages      [machine.Stages]prometheus.Observer
+	stages      stageTimes
 	connections prometheus.Gauge
 	opened      prometheus.Counter
 	refusals    prometheus.Counter
@@ -71,13 +71,8 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		refusals:    counters("homeport_peer_refusals_total", "Connections that either end refused. The log says why.").WithLabelValues(),
 		writes:      counters("homeport_peer_writes_total", "Writes to peers' sockets, each of one or more messages.").WithLabelValues(),
 	}
-	stages := with.NewHistogramVec(prometheus.HistogramOpts{
-		Name:    "homeport_write_stage_seconds",
-		Help:    "Where writes spend their time at the leaders of their shards.",
-		Buckets: []float64{.00025, .0005, .001, .002, .004, .008, .016, .032, .064, .25, 1},
-	}, []string{"stage"})
-	for stage := range machine.Stages {
-		m.stages[stage] = stages.WithLabelValues(stage.String())
+	if registerer != nil {
+		registerer.MustRegister(stageCollector{&m.stages})
 	}
 	messages := counters("homeport_peer_messages_total", "Messages exchanged with other processes.", "topic", "direction")
 	bytes := counters("homeport_peer_bytes_total", "Bytes of those messages.", "topic", "direction")

@@ -50,6 +50,7 @@ type Process struct {
 	*loop
 	*workers
 	*transport
+	*stageTimes
 }
 
 var _ machine.Machine = (*Process)(nil)
@@ -61,7 +62,7 @@ func Start(c Config) (*Process, error) {
 	if err != nil {
 		return nil, errors.Join(err, c.Listener.Close())
 	}
-	p := &Process{loop: l, workers: newWorkers(l), transport: newTransport(c, l, metrics)}
+	p := &Process{loop: l, workers: newWorkers(l), transport: newTransport(c, l, metrics), stageTimes: &metrics.stages}
 	go l.run()
 	p.running.Go(p.accept)
 	p.running.Go(p.closeIdle)
@@ -88,10 +89,6 @@ func (p *Process) Spare() float64       { return threads.Spare() }
 func (p *Process) Log() *slog.Logger    { return p.config.Log }
 
 func (p *Process) ProcessorTime() time.Duration { return usage.CPU() }
-
-func (p *Process) Observe(stage machine.Stage, took time.Duration) {
-	p.loop.metrics.stages[stage].Observe(took.Seconds())
-}
 
 func (p *Process) Random() uint64 {
 	var b [8]byte

@@ -199,7 +199,9 @@ func (m *Machine) ProcessorTime() time.Duration {
 	return m.Processor.used
 }
 
-func (m *Machine) Observe(machine.Stage, time.Duration) {}
+func (m *Machine) ObserveWrite(machine.Timeline) {}
+
+func (m *Machine) ObserveSync(time.Duration) {}
 
 func (m *Machine) Send(to machine.Peer, topic machine.Topic, body []byte) {
 	w := m.world

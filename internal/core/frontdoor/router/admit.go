@@ -21,6 +21,7 @@ type candidate struct {
 	// These are set as it is proposed. The job may be answered before it is applied, and lets go of its request then.
 	request  *pb.Request
 	pass     admission.Pass
+	proposed machine.Instant
 	tookRoom func(shard.Result)
 }
 
@@ -58,7 +59,7 @@ func (c *candidate) Admit(pass admission.Pass) {
 	if j.GetRequest().GetResolve() != nil && !w.resolving.begin(func() { c.Admit(pass) }) {
 		return
 	}
-	w.m.Observe(machine.StageAdmission, w.m.Now().Sub(j.began))
+	c.proposed = w.m.Now()
 	c.request, c.pass = j.GetRequest(), pass
 	if !j.roomy {
 		c.tookRoom = w.takeRoom(c.request, c.shard, c.MayRead())
@@ -69,6 +70,11 @@ func (c *candidate) Admit(pass admission.Pass) {
 // settle charges for a write that has been applied or given up, and ends its pass.
 func (c *candidate) settle(result shard.Result) {
 	w := c.writer
+	if timeline, applied := c.shard.Group.Timeline(c.proposed); applied {
+		timeline[machine.StageIntake] = c.job.intake
+		timeline[machine.StageAdmission] = c.proposed.Sub(c.job.began)
+		w.m.ObserveWrite(timeline)
+	}
 	if c.tookRoom != nil {
 		c.tookRoom(result)
 	}

@@ -79,9 +79,6 @@ func (r *Router) takeIn(actor string, batch []intake, posted machine.Instant) {
 // had waited for a frozen loop would look new.
 func (r *Router) begin(actor string, in intake, now machine.Instant, waited time.Duration) {
 	request, writes := in.request, in.request.Writes()
-	if writes {
-		r.m.Observe(machine.StageIntake, waited)
-	}
 	switch tooNew := r.refusesAtThisLevel(request); {
 	case tooNew != nil:
 		in.respond(tooNew.Response())
@@ -89,6 +86,7 @@ func (r *Router) begin(actor string, in intake, now machine.Instant, waited time
 		in.respond(pb.Errorf(pb.Code_CODE_UNAVAILABLE,
 			"the request waited at node %s for longer than it may; try again", r.m.Self().Name).Response())
 	case in.prepared != nil:
+		in.prepared.intake = waited
 		r.jobs.start(in.prepared, in.prepared.maxWait())
 	default:
 		r.Do(actor, request, in.respond)

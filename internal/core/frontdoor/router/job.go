@@ -41,6 +41,8 @@ type job struct {
 	account            quota.Account
 	began, deadline    machine.Instant
 	timeout            *machine.Deadline
+	// intake is how long a prepared commit took to reach the loop.
+	intake time.Duration
 	// size is that of its request, encoded.
 	size int
 	// A job has one of these: reply if a node or the directory asks, and respond if a client does.

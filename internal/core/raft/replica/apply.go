@@ -261,11 +261,12 @@ func (j *applyJob) finish() {
 	if g.lead != nil {
 		g.lead.unapplied = max(0, g.lead.unapplied-j.bytes)
 		g.expectMade(-min(j.noticed, g.lead.toBeMade-g.lead.need.Made))
-		g.lead.stopwatch.apply(g.host.m, j)
+		g.lead.stopwatch.job = j
 	}
 	began := g.host.m.Now()
 	if g.state.Applied(j.batch); g.lead != nil {
 		g.host.applying += j.took + g.host.m.Now().Sub(began)
+		g.lead.stopwatch.answered()
 	}
 	if j.comparison != 0 {
 		g.checker.takePart(j.comparison)

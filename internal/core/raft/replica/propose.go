@@ -44,7 +44,7 @@ func (g *Group) ProposeNeeding(need Need, parts ...[]byte) error {
 	err := g.gather(need, parts...)
 	if err == nil {
 		g.pipeline.joinRound()
-		g.lead.hurriedAt = g.pipeline.joinedAt
+		g.lead.hurriedAt = g.host.m.Now()
 	}
 	return err
 }

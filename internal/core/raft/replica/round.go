@@ -42,7 +42,6 @@ func (pl *pipeline) joinRound() {
 	}
 	h := pl.host
 	pl.inRound = true
-	pl.joinedAt = h.m.Now()
 	h.proposing = append(h.proposing, pl.Group)
 	h.rounds.Gap = h.roundTime()
 	h.rounds.Kick()
@@ -76,7 +75,6 @@ func (h *Host) round() {
 	for _, g := range h.proposing {
 		g.pipeline.inRound = false
 		if !h.closed && g.lead != nil {
-			h.m.Observe(machine.StageRound, h.m.Now().Sub(g.pipeline.joinedAt))
 			g.pipeline.submitProposals()
 		}
 	}

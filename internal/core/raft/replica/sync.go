@@ -70,6 +70,9 @@ func (m heldMessage) deliver() {
 		return
 	}
 	if m.message.GetTo() == m.message.GetFrom() {
+		if g.lead != nil {
+			g.lead.stopwatch.noteSynced(m.message.GetIndex(), g.host.m.Now())
+		}
 		g.step(m.message)
 	} else if to := g.host.peers[m.message.GetTo()]; to != nil && to.BootID() == m.bootID {
 		g.pipeline.send(m.message)
@@ -102,7 +105,7 @@ func (s *syncer) start() {
 		}
 		turnaround := h.m.Now().Sub(began)
 		h.judge.Synced(ended.Sub(began), turnaround)
-		h.m.Observe(machine.StageSync, turnaround)
+		h.m.ObserveSync(turnaround)
 		s.release()
 		h.turnSoon()
 	})

@@ -5,7 +5,6 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"tidewell.dev/homeport/internal/core/raft/wal"
-	"tidewell.dev/homeport/internal/machine"
 )
 
 // pipeline takes a replica's proposals, barriers and messages through a turn: into the log, and out to its peers.
@@ -16,8 +15,7 @@ type pipeline struct {
 	acked   position // the last acknowledgement given: the leader's term, and an index
 	touched bool
 
-	inRound  bool // it is among the host's proposing
-	joinedAt machine.Instant
+	inRound bool // it is among the host's proposing
 }
 
 // touch has the group take part in the next turn. The directory goes first, since the region's lease hangs on it.
