@@ -75,7 +75,7 @@ var storeMutants = []mutant{
 		storeFaults,
 	},
 	oneEdit("store: leave an overwritten value in the hot table",
-		"storage/cached.go", "for _, k := range c.setKeys {", "for _, k := range c.setKeys[:0] {", staleValues),
+		"storage/cached.go", "s.refresh(some)", "s.refresh(some[:0])", staleValues),
 	oneEdit("store: leave a dropped range in the hot table", "storage/cached.go", "\t\ts.endEras(r)", "\t\t_ = r", staleValues),
 	oneEdit("store: leave what was rewound in the hot table", "storage/damage.go", "\ts.forgetCached()\n", "", staleValues),
 	oneEdit("store: leave what was replaced in the hot table",

@@ -1,6 +1,10 @@
 package storage
 
-import "encoding/binary"
+import (
+	"encoding/binary"
+
+	"tidewell.dev/homeport/internal/system/cpucache"
+)
 
 const (
 	// Chunks start small, since a node may have thousands of replicas that hardly change.
@@ -9,6 +13,8 @@ const (
 	// An item is its link (4), its length (4) and its bytes.
 	itemHeader = 8
 	noBytes    = 1<<32 - 1
+	// usualValueBytes is how much of a value is asked for before its length is known.
+	usualValueBytes = 3 * cpucache.LineBytes
 )
 
 // ref names an item of an arena by its chunk and offset. Later items have greater refs, and none has zero.
@@ -52,4 +58,15 @@ func (a *arena) bytes(r ref) []byte {
 		return nil
 	}
 	return item[itemHeader:][:length:length]
+}
+
+// want asks the processor for an item's header, and so many bytes after that.
+func (a *arena) want(r ref, bytes int) { cpucache.Want(&a.item(r)[0], itemHeader+bytes) }
+
+// wantRoom asks the processor for where the next items will go.
+func (a *arena) wantRoom(bytes int) {
+	if n := len(a.chunks); n > 0 {
+		room := a.chunks[n-1][a.used:]
+		cpucache.WantSlice(room[:min(bytes, len(room))])
+	}
 }

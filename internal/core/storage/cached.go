@@ -3,12 +3,14 @@ package storage
 import (
 	"bytes"
 	"fmt"
+	"slices"
 	"sync/atomic"
 
 	"tidewell.dev/homeport/internal/core/storage/engine"
 	"tidewell.dev/homeport/internal/core/storage/hot"
 	"tidewell.dev/homeport/internal/core/storage/segments"
 	"tidewell.dev/homeport/internal/selfcheck"
+	"tidewell.dev/homeport/internal/system/cpucache"
 )
 
 // All spaces share one table of hot values (package hot). Whatever it has of a key is that key's committed value.
@@ -34,8 +36,14 @@ type cachedKeys struct {
 	replacing atomic.Bool
 
 	// What the batch under way has changed.
-	setKeys []ref
+	setKeys []setKey
 	dropped []engine.Range
+}
+
+// setKey has the key's place among the eras, so that most keys need not be looked at again.
+type setKey struct {
+	ref     ref
+	section uint8
 }
 
 // revision names a state of a space's committed keys. It is the last committed value of the open memtable, below a
@@ -82,17 +90,38 @@ func (s *Space) hotKey(key []byte) (_ hot.Key, mayHave bool) {
 
 // writeThrough follows a commit. The lock is held.
 func (s *Space) writeThrough() {
-	c, l := &s.cached, s.open()
+	c := &s.cached
 	s.revise(len(c.dropped) == 0)
 	for _, r := range c.dropped {
 		s.endEras(r)
 	}
-	for _, k := range c.setKeys {
-		if key, mayHave := s.hotKey(l.keys.bytes(k)); mayHave {
-			s.store.hot.Refresh(key, l.values.bytes(l.keys.link(k)))
-		}
+	c.setKeys = slices.DeleteFunc(c.setKeys, func(k setKey) bool { return c.eras[k.section].Load() == 0 })
+	for some := range slices.Chunk(c.setKeys, longestRun) {
+		s.refresh(some)
 	}
 	c.endBatch()
+}
+
+// refresh takes each step for all the keys before the next, so that their misses of the processor's cache overlap.
+func (s *Space) refresh(keys []setKey) {
+	l := s.open()
+	var hints [longestRun]Hint
+	for _, k := range keys {
+		l.keys.want(k.ref, cpucache.LineBytes)
+	}
+	for i, k := range keys {
+		hints[i] = s.WantBucket(l.keys.bytes(k.ref))
+	}
+	for i, k := range keys {
+		if hints[i].WantEntry() {
+			l.values.want(l.keys.link(k.ref), usualValueBytes)
+		}
+	}
+	for _, k := range keys {
+		if key, mayHave := s.hotKey(l.keys.bytes(k.ref)); mayHave {
+			s.store.hot.Refresh(key, l.values.bytes(l.keys.link(k.ref)))
+		}
+	}
 }
 
 func (c *cachedKeys) endBatch() {

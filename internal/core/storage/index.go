@@ -21,13 +21,27 @@ func newIndex(room int) index { return index{slots: make([]slot, 2*room+16)} }
 // goes through both tables in order.
 func (x *index) probe(hash uint32) iter.Seq[*slot] {
 	return func(yield func(*slot) bool) {
-		for i := int(uint64(hash) * uint64(len(x.slots)) >> 32); yield(&x.slots[i]); {
+		for i := x.place(hash); yield(&x.slots[i]); {
 			i++
 			if i == len(x.slots) {
 				i = 0
 			}
 		}
 	}
+}
+
+func (x *index) place(hash uint32) int       { return int(uint64(hash) * uint64(len(x.slots)) >> 32) }
+func (x *index) firstSlot(hash uint32) *slot { return &x.slots[x.place(hash)] }
+
+// likely returns the first ref that has a hash, or zero.
+func (x *index) likely(hash uint32) (k ref) {
+	for s := range x.probe(hash) {
+		k = s.ref
+		if k == 0 || s.hash == hash {
+			break
+		}
+	}
+	return k
 }
 
 func (x *index) add(added slot) {

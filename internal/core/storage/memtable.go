@@ -43,9 +43,12 @@ type extent struct {
 	extra int
 }
 
+// hash is the same in all of a store's memtables.
+func (l *memtable) hash(key []byte) uint32 { return uint32(xxh3.HashSeed(key, l.seed)) }
+
 // find returns a key's ref or zero, and its hash.
 func (l *memtable) find(key []byte) (k ref, hash uint32) {
-	hash = uint32(xxh3.HashSeed(key, l.seed))
+	hash = l.hash(key)
 	for s := range l.index.probe(hash) {
 		k = s.ref
 		if k == 0 || s.hash == hash && bytes.Equal(l.keys.bytes(k), key) {

@@ -128,7 +128,8 @@ func (b Batch) Delete(key []byte) { b.set(key, nil) }
 func (b Batch) set(key, value []byte) {
 	b.space.mu.Lock()
 	defer b.space.mu.Unlock()
-	b.space.cached.setKeys = append(b.space.cached.setKeys, b.space.open().set(key, value))
+	k := b.space.open().set(key, value)
+	b.space.cached.setKeys = append(b.space.cached.setKeys, setKey{k, uint8(engine.SectionOf(key))})
 }
 
 // DeleteRange removes the keys from start up to end.

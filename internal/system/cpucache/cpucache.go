@@ -12,3 +12,6 @@ func Want[T any](at *T, bytes int) { want(unsafe.Pointer(at), uintptr(bytes)) }
 
 // WantString asks for a string's bytes.
 func WantString(s string) { Want(unsafe.StringData(s), len(s)) }
+
+// WantSlice asks for a slice's.
+func WantSlice[T any](s []T) { Want(unsafe.SliceData(s), len(s)*int(unsafe.Sizeof(s[0]))) }

@@ -1,50 +1,63 @@
 package replica
 
 import (
-	"tidewell.dev/homeport/internal/codec"
 	"tidewell.dev/homeport/internal/core/raft/wal"
 	"tidewell.dev/homeport/internal/core/storage"
+	"tidewell.dev/homeport/internal/system/cpucache"
 )
 
 // Prefetcher is a StateMachine that can tell from a proposal what applying it will read.
 type Prefetcher interface {
 	// PrefetchProposal runs on a worker, and changes nothing.
 	PrefetchProposal(p *storage.Prefetch, proposal []byte)
+	// ExpectProposal runs just before Apply, and is given the first proposals that will be offered to that, in order.
+	ExpectProposal(proposal []byte)
 }
 
 // prefetchedBytes is how far a prefetch looks into a job's entries. A job seldom gets further in its time.
 const prefetchedBytes = 256 << 10
 
-// prefetch waits for the disk once for some jobs, which would otherwise wait for it at each command. It blocks.
+// wantedBytes is how much of a job's entries the processor is asked for at once.
+const wantedBytes = 16 << 10
+
+// prefetch shows some jobs' state machines what is coming. It waits for the disk once for all the jobs, which would
+// otherwise wait for it at each command. It blocks.
 func (h *Host) prefetch(jobs []*applyJob) {
-	p := h.store.NewPrefetch()
-	if p == nil {
-		return
+	for _, job := range jobs {
+		job.wantEntries()
 	}
-	p.Urgent = true
+	p := h.store.NewPrefetch()
 	for _, job := range jobs {
 		job.prefetch(p)
 	}
-	p.Run()
+	if p != nil {
+		p.Urgent = true
+		p.Run()
+	}
 }
 
+func (j *applyJob) wantEntries() {
+	left := wantedBytes
+	for i := 0; i < len(j.offered) && left > 0; i++ {
+		data := j.offered[i].GetData()
+		cpucache.WantSlice(data[:min(len(data), left)])
+		left -= len(data)
+	}
+}
+
+// prefetch takes nil while nothing is read from the disk.
 func (j *applyJob) prefetch(p *storage.Prefetch) {
 	state, can := j.group.state.(Prefetcher)
-	if !can {
-		return
-	}
 	seen := 0
-	for _, e := range j.offered {
-		if seen >= prefetchedBytes || p.Full() {
-			return
-		}
-		data := e.GetData()
-		seen += len(data)
-		if wal.HoldsProposals(data) {
-			for d := (codec.Decoder{Rest: data[1:]}); len(d.Rest) > 0; {
-				state.PrefetchProposal(p, d.Bytes())
+	for i := 0; can && i < len(j.offered) && seen < prefetchedBytes; i++ {
+		seen += len(j.offered[i].GetData())
+		wal.YieldProposals(j.offered[i], func(proposal []byte) bool {
+			state.ExpectProposal(proposal)
+			if p != nil && !p.Full() {
+				state.PrefetchProposal(p, proposal)
 			}
-		}
+			return true
+		})
 	}
 }
 

@@ -15,6 +15,7 @@ import (
 func (s *Worker) Apply(b storage.Batch, entries iter.Seq[replica.Entry]) error {
 	c := s.changeIn(&s.Work.batchRoom, b)
 	defer s.applier.decoder.forget()
+	defer s.Work.ahead.forget()
 	c.Effects.Reset()
 	for e := range entries {
 		c.beginEntry()
@@ -30,6 +31,7 @@ func (s *Worker) Apply(b storage.Batch, entries iter.Seq[replica.Entry]) error {
 		case e.Branch != 0:
 			s.applier.recovery.restart(c, replica.Restart{Nonce: e.Branch})
 		default:
+			c.lookAheadFrom(e.Data)
 			s.applier.command(c, e.Data)
 		}
 		c.Interrupted = c.Interrupted || !c.ShardState.Readable()

@@ -26,6 +26,9 @@ type Change struct {
 	leading    bool
 	CommandContext
 
+	lastTenant   *cache.TenantEntry // see entryOf
+	lastTenantIn *cache.Tenants
+
 	Restated    bool        // the state changed, beyond the ends of the logs
 	Interrupted bool        // the records were, at some point, unfit to show
 	Switched    bool        // a re-seed put the other bank in use

@@ -21,7 +21,7 @@ func (c *Change) FindIdempotencyRecord(tenant, key string) *keyspace.Idempotency
 	if key == "" {
 		return nil
 	}
-	return c.unlessOfDeleted(tenant, c.IdempotencyRecordUnder(keyspace.HashKey(tenant, key)))
+	return c.unlessOfDeleted(tenant, c.IdempotencyRecordUnder(c.hashKey(tenant, key)))
 }
 
 func (c *Change) IdempotencyRecordUnder(h keyspace.KeyHash) *keyspace.IdempotencyRecord {
@@ -38,7 +38,7 @@ func (c *Change) keepIdempotencyRecord(tenant, key string, r keyspace.Idempotenc
 	if c.State.GenerationClosed {
 		c.beginPostponedGeneration()
 	}
-	h := keyspace.HashKey(tenant, key)
+	h := c.hashKey(tenant, key)
 	under := keyspace.AppendKeyHash(c.scratchKey(schema.IdempotencyRecords), c.State.IdempotencyGeneration, h)
 	c.Set(under, r.AppendTo(c.scratch()))
 	c.BloomFilter.Add(c.State.IdempotencyGeneration, h)

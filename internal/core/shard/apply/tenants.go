@@ -11,7 +11,7 @@ import (
 
 // current returns a tenant's row as the batch under way sees it, which must not be changed.
 func (c *Change) current(name string) *keyspace.Row {
-	t, r := c.Tenants.Fetch(c.Keyspace(), name)
+	t, r := c.entryOf(name)
 	if t != nil && t.Draft != nil {
 		r = t.Draft
 	}
@@ -21,13 +21,25 @@ func (c *Change) current(name string) *keyspace.Row {
 	return r
 }
 
+// entryOf is cache.Tenants.Fetch. A write asks for its tenant about ten times, so the last entry is tried first.
+func (c *Change) entryOf(name string) (t *cache.TenantEntry, r *keyspace.Row) {
+	if t = c.lastTenant; t != nil && c.lastTenantIn == c.Tenants && t.Name == name {
+		r = t.Behind.Load() // It is nil if the entry has been evicted.
+	}
+	if r == nil {
+		t, r = c.Tenants.Fetch(c.Keyspace(), name)
+		c.lastTenant, c.lastTenantIn = t, c.Tenants
+	}
+	return t, r
+}
+
 // isLeftover reports whether a row is one that the store does not have. What an undone tenant has left in it lasts only
 // until an eviction or a restart, so no command may see that.
 func (c *Change) isLeftover(r *keyspace.Row) bool { return !r.Exists() && !c.BeforeThirdRelease }
 
 // Edit returns a tenant's row, to be changed.
 func (c *Change) Edit(name string) *keyspace.Row {
-	t := c.Tenants.Find(name)
+	t, _ := c.entryOf(name)
 	if t == nil || t.Draft == nil {
 		var stored *keyspace.Row
 		t, stored = c.Tenants.Pin(c.Keyspace(), name)

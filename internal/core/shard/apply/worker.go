@@ -40,6 +40,8 @@ type Workspace struct {
 
 	indexRoom indexRoom
 
+	ahead lookahead
+
 	holes *replica.Holes // see damage_reassembled.go
 
 	auditing bool    // see rescue_owed.go

@@ -8,6 +8,7 @@ import (
 
 	"tidewell.dev/homeport/internal/core/shard/keyspace"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
+	"tidewell.dev/homeport/internal/system/cpucache"
 )
 
 const (
@@ -43,18 +44,42 @@ func (f *filter) place(h keyspace.KeyHash) (word *uint64, bits uint64) {
 	for range bitsPerKey {
 		bits, pick = bits|1<<(pick%64), pick/64
 	}
-	return &f.words[int(binary.LittleEndian.Uint32(h[8:]))%len(f.words)], bits
+	return f.word(h), bits
+}
+
+func (f *filter) word(h keyspace.KeyHash) *uint64 {
+	return &f.words[uint64(binary.LittleEndian.Uint32(h[:]))*uint64(len(f.words))>>32]
+}
+
+func (f *filter) mayHold(h keyspace.KeyHash) bool {
+	word, bits := f.place(h)
+	return *word&bits == bits
+}
+
+// Want asks the processor for what it takes to add a key, and perhaps first to look for it. It does not wait.
+func (s *BloomFilter) Want(h keyspace.KeyHash, lookedFor bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, f := range slices.Backward(s.filters) {
+		cpucache.Want(f.word(h), 1)
+		if !lookedFor {
+			return
+		}
+	}
+}
+
+// mayHoldInAny spares a new key a pass over the filters for each generation.
+func (s *BloomFilter) mayHoldInAny(h keyspace.KeyHash) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.Partial || slices.ContainsFunc(s.filters, func(f *filter) bool { return f.mayHold(h) })
 }
 
 func (s *BloomFilter) MayHold(generation uint32, h keyspace.KeyHash) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return s.Partial || slices.ContainsFunc(s.filters, func(f *filter) bool {
-		if f.generation != generation {
-			return false
-		}
-		word, bits := f.place(h)
-		return *word&bits == bits
+		return f.generation == generation && f.mayHold(h)
 	})
 }
 
@@ -123,6 +148,9 @@ const (
 // new, and then there are none.
 func (s *BloomFilter) GenerationsWith(h keyspace.KeyHash, state *shardpb.State) func(yield func(uint32) bool) {
 	return func(yield func(uint32) bool) {
+		if !s.mayHoldInAny(h) {
+			return
+		}
 		for generation := range KeptGenerations(state.IdempotencyGeneration, state.HeldGenerations) {
 			if s.MayHold(generation, h) && !yield(generation) {
 				return

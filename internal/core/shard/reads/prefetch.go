@@ -2,7 +2,6 @@ package reads
 
 import (
 	"tidewell.dev/homeport/internal/core/shard/keyspace"
-	"tidewell.dev/homeport/internal/core/shard/shardpb"
 	"tidewell.dev/homeport/internal/core/storage"
 	"tidewell.dev/homeport/internal/limits"
 	pb "tidewell.dev/homeport/proto/homeportv1"
@@ -21,16 +20,6 @@ func (s *Replica) PrefetchRead(p *storage.Prefetch, request *pb.Request) {
 		if body.List.Index == nil {
 			s.prefetchPage(p, body.List)
 		}
-	}
-}
-
-// PrefetchProposal implements replica.Prefetcher. A commit reads each record that it names.
-func (s *Replica) PrefetchProposal(p *storage.Prefetch, proposal []byte) {
-	var command shardpb.Command
-	_ = command.UnmarshalVTUnsafe(proposal) // Applying it will say what is wrong.
-	commit := command.GetCommit()
-	for _, op := range commit.GetOps() {
-		s.prefetchRecord(p, commit.Tenant, op.GetKey())
 	}
 }
 

@@ -70,6 +70,16 @@ func (g *guide) find(b block, key []byte, h keyHash) (p payload, found bool) {
 	return p, found
 }
 
+// likelyRun returns the first run that a key may be in.
+func (g *guide) likelyRun(h keyHash) (_ int, found bool) {
+	for place := g.place(h); g.slots[place] != 0; place = g.after(place) {
+		if run := g.slots[place] ^ h.tag(); run < guidedRuns {
+			return int(run), true
+		}
+	}
+	return 0, false
+}
+
 // run returns the entries of one.
 func (b block) run(number int) []byte {
 	table, entries := b.offsets()
