@@ -6,6 +6,8 @@ import (
 	"slices"
 
 	"github.com/zeebo/xxh3"
+
+	"tidewell.dev/homeport/internal/system/cpucache"
 )
 
 const (
@@ -21,8 +23,8 @@ type index struct {
 }
 
 func (t *Table) makeIndex() {
-	x := &index{slots: make([]uint16, 4<<t.numberBits), numbers: make([][256]byte, t.alphabets()-anyASCII)}
-	t.index = x
+	t.index = index{slots: make([]uint16, 4<<t.numberBits), numbers: make([][256]byte, t.alphabets()-anyASCII)}
+	x := &t.index
 	for a := anyASCII; a < t.alphabets(); a++ {
 		numbers := x.numbersOf(uint8(a))
 		*numbers = noSymbols
@@ -62,6 +64,7 @@ func (t *Table) slotOf(text []byte) *uint16 {
 // Encode appends a document's code.
 func (t *Table) Encode(to, document []byte) []byte {
 	t.indexed.Do(t.makeIndex)
+	t.want()
 	w := bitWriter{out: to}
 	p := &t.phrases[noField]
 	for rest := document; len(rest) > 0; {
@@ -85,6 +88,14 @@ func (t *Table) Encode(to, document []byte) []byte {
 	}
 	length := max(len(w.out)+int(w.count+7)/8, len(to)+shortestCode)
 	return binary.LittleEndian.AppendUint64(w.out, w.held)[:length]
+}
+
+// want asks the processor for all of the table. Most tenants write seldom, and a document needs most of its lines.
+func (t *Table) want() {
+	cpucache.WantSlice(t.phrases)
+	cpucache.WantSlice(t.stored)
+	cpucache.WantSlice(t.index.numbers)
+	cpucache.WantSlice(t.index.slots)
 }
 
 // begins reports whether some text begins with a phrase, and with no more separators than that ends in.

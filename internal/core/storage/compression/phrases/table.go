@@ -69,7 +69,7 @@ type Table struct {
 
 	// Most replicas only decode, so the index is made when it is first needed.
 	indexed sync.Once
-	index   *index
+	index   index
 }
 
 type phrase struct {
