@@ -2,6 +2,8 @@ package mutants
 
 var storeFaults = catcher{"internal/core/storage/segments", "TestFaults"}
 
+var churn = catcher{"internal/core/storage/segments", "TestChurnAndCompactionKeepEveryKeyAndCountEveryByte"}
+
 // storeMutants are in the files that hold the replicas' keys, which P1 and P6 rest on.
 var storeMutants = []mutant{
 	{
@@ -74,6 +76,10 @@ var storeMutants = []mutant{
 		[]edit{{"storage/segments/space.go", "return v.readers.Load() == 0 }", "return true }"}},
 		storeFaults,
 	},
+	oneEdit("store: copy a stretch of a block past a key that has changed",
+		"storage/segments/block.go", "suffix[0] < bound[matched]", "suffix[0] <= bound[matched]", churn),
+	oneEdit("store: copy a stretch of a block past a value that is to move",
+		"storage/segments/draft.go", "keys.copyFollowing(&d.pending, moves)", "_ = moves\nkeys.copyFollowing(&d.pending, nil)", churn),
 	oneEdit("store: leave an overwritten value in the hot table",
 		"storage/cached.go", "s.refresh(some)", "s.refresh(some[:0])", staleValues),
 	oneEdit("store: leave a dropped range in the hot table", "storage/cached.go", "\t\ts.endEras(r)", "\t\t_ = r", staleValues),

@@ -50,10 +50,13 @@ func (l *memtable) addToOrder(k ref, key []byte) {
 
 // all returns the sorted keys with the fresh ones among them.
 func (o order) all(keys *arena, job *engine.Job) []ref {
-	fresh := keys.sort(o.fresh, job)
-	all, rest := make([]ref, 0, len(o.sorted)+len(fresh)), o.sorted
-	for _, k := range fresh {
-		before := keys.searchNear(rest, keys.bytes(k), len(o.sorted)/len(fresh)+1)
+	few, rest := keys.sort(o.fresh, job), o.sorted
+	if len(few) > len(rest) {
+		few, rest = rest, few
+	}
+	all, apart := make([]ref, 0, len(few)+len(rest)), len(rest)/max(len(few), 1)+1
+	for _, k := range few {
+		before := keys.searchNear(rest, keys.bytes(k), apart)
 		all = append(append(all, rest[:before]...), k)
 		rest = rest[before:]
 		job.Step()

@@ -6,6 +6,7 @@ import (
 
 	"tidewell.dev/homeport/internal/core/storage/engine"
 	"tidewell.dev/homeport/internal/core/storage/segments"
+	"tidewell.dev/homeport/internal/system/cpucache"
 )
 
 // Unsealed returns about how many bytes of memory the changes since the last Seal take.
@@ -100,20 +101,24 @@ func (s *Space) dropOldest() {
 	s.memtables = slices.Delete(s.memtables, 0, 1)
 }
 
+// mostWantedBytes is where the processor will have begun to read ahead in a value by itself.
+const mostWantedBytes = 1 << 10
+
 // changes describes a sealed memtable.
 func (l *memtable) changes(keys []ref) engine.Changes {
 	pairs := func(yield func(key, value []byte) bool) {
-		// To find a pair is to miss the processor's cache twice. In a loop that does nothing else, those misses
-		// overlap.
-		var found [32]struct{ key, value []byte }
-		for some := range slices.Chunk(keys, len(found)) {
-			for i, k := range some {
-				found[i].key, found[i].value = l.keys.bytes(k), l.values.bytes(l.keys.link(k))
+		// To find a pair is to miss the processor's cache three times in a row. So each is asked for in three steps, a
+		// few pairs apart.
+		const apart = 6
+		for i, k := range keys {
+			if i+3*apart < len(keys) {
+				l.keys.want(keys[i+3*apart], cpucache.LineBytes/2)
+				l.values.want(l.keys.link(keys[i+2*apart]), 0)
+				value := l.values.bytes(l.keys.link(keys[i+apart]))
+				cpucache.WantSlice(value[:min(len(value), mostWantedBytes)])
 			}
-			for _, pair := range found[:len(some)] {
-				if !yield(pair.key, pair.value) {
-					return
-				}
+			if !yield(l.keys.bytes(k), l.values.bytes(l.keys.link(k))) {
+				return
 			}
 		}
 	}

@@ -36,7 +36,7 @@ func (a *arena) sort(items []ref, job *engine.Job) []ref {
 	for i, item := range items {
 		list[i] = headed(item)
 	}
-	sorter{a, job}.sortFrom(0, list)
+	sorter{a, job, make([]headed, len(list))}.sortFrom(0, list)
 	sorted := make([]ref, len(items))
 	for i, item := range list {
 		sorted[i] = ref(item)
@@ -46,7 +46,8 @@ func (a *arena) sort(items []ref, job *engine.Job) []ref {
 
 type sorter struct {
 	*arena
-	job *engine.Job
+	job   *engine.Job
+	spare []headed
 }
 
 // sortFrom sorts items that start with so many bytes alike: by the first four that differ, and then each group that
@@ -55,10 +56,11 @@ func (s sorter) sortFrom(alike int, list []headed) {
 	if len(list) > fewItems {
 		alike += s.commonPrefix(alike, list)
 		for i, item := range list {
+			s.wantAhead(list, i, alike)
 			list[i] = headed(engine.Head(s.bytes(ref(item))[alike:]))<<32 | headed(ref(item))
 			s.job.Step()
 		}
-		s.sortNumbers(list)
+		s.sortHeads(list)
 	}
 	// All of them tie only if one has ended where the others have zeros.
 	if len(list) <= fewItems || tied(list) == len(list) {
@@ -74,31 +76,68 @@ func (s sorter) sortFrom(alike int, list []headed) {
 	}
 }
 
-// sortNumbers halves a list of different numbers until it can be sorted between two rests.
-func (s sorter) sortNumbers(list []headed) {
-	const atOnce = 4096
-	if len(list) <= atOnce {
+// sortHeads orders a list by its four bytes: a long one by each byte in turn, from the last.
+func (s sorter) sortHeads(list []headed) {
+	const fewHeads = 64
+	if len(list) <= fewHeads {
 		slices.Sort(list)
 		return
 	}
-	least := slices.Min(list)
-	middle, low := least+(slices.Max(list)-least)/2, 0
-	for i, item := range list {
-		if item <= middle {
-			list[i], list[low] = list[low], item
-			low++
+	from, to := list, s.spare[:len(list)]
+	for shift := 32; shift < 64; shift += 8 {
+		if s.distribute(from, to, shift) {
+			from, to = to, from
 		}
 	}
-	for _, half := range [...][]headed{list[:low], list[low:]} {
-		s.job.Rest()
-		s.sortNumbers(half)
+	copy(list, from)
+}
+
+// distribute copies items in the order of one of their bytes, and otherwise as they were. It reports false, and copies
+// none, if all have the same.
+func (s sorter) distribute(from, to []headed, shift int) bool {
+	const betweenRests = 4096
+	var places [256]int
+	for _, item := range from {
+		places[byte(item>>shift)]++
+	}
+	next := 0
+	for b, count := range places {
+		if count == len(from) {
+			return false
+		}
+		places[b], next = next, next+count
+	}
+	for some := range slices.Chunk(from, betweenRests) {
+		for _, item := range some {
+			place := &places[byte(item>>shift)]
+			to[*place] = item
+			*place++
+		}
+		if len(some) == betweenRests {
+			s.job.Rest()
+		}
+	}
+	return true
+}
+
+// wantAhead asks the processor for an item that a pass over a list will soon come to.
+func (s sorter) wantAhead(list []headed, at, alike int) {
+	const ahead = 12
+	if at == 0 {
+		for _, item := range list[:min(ahead, len(list))] {
+			s.want(ref(item), alike)
+		}
+	}
+	if at+ahead < len(list) {
+		s.want(ref(list[at+ahead]), alike)
 	}
 }
 
 // commonPrefix returns how many more bytes the items have alike.
 func (s sorter) commonPrefix(alike int, list []headed) int {
 	common := s.bytes(ref(list[0]))[alike:]
-	for i := 1; i < len(list) && len(common) > 0; i++ {
+	for i := 0; i < len(list) && len(common) > 0; i++ {
+		s.wantAhead(list, i, alike)
 		common = common[:engine.CommonPrefix(common, s.bytes(ref(list[i]))[alike:])]
 		s.job.Step()
 	}

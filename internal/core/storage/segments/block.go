@@ -3,6 +3,7 @@ package segments
 import (
 	"bytes"
 	"encoding/binary"
+	"slices"
 
 	"tidewell.dev/homeport/internal/core/storage/engine"
 )
@@ -123,9 +124,43 @@ func (w *blockWriter) add(key []byte, p payload) {
 		shared = engine.CommonPrefix(w.last, key)
 	}
 	w.inRun++
-	w.last = append(w.last[:shared], key[shared:]...)
-	w.entries = appendNumbers(w.entries, uint64(shared), uint64(len(key)-shared), uint64(len(p)))
+	w.last = withSuffix(w.last[:shared], key[shared:])
+	if suffixBytes := len(key) - shared; shared|suffixBytes|len(p) < 0x80 {
+		w.entries = append(w.entries, byte(shared), byte(suffixBytes), byte(len(p)))
+	} else {
+		w.entries = appendNumbers(w.entries, uint64(shared), uint64(suffixBytes), uint64(len(p)))
+	}
 	w.entries = append(append(w.entries, key[shared:]...), p...)
+}
+
+// addFollowing copies the entries that follow a cursor's, which has just been added. Most of a merge is such stretches,
+// and their bytes stay as they are until a run ends on either side. It stops before a key that may not be less than the
+// bound, if there is one, and before a payload that needs a closer look. The cursor is left at the last that it took.
+func (w *blockWriter) addFollowing(c *cursor, bound []byte, needsLook func(payload) bool) {
+	matched, rest := engine.CommonPrefix(c.key, bound), c.rest
+	for w.inRun%runLength != 0 && len(rest) > 0 {
+		shared, suffix, p, after := decodeEntry(rest)
+		below := shared > matched || shared == matched && shared > 0 && suffix[0] < bound[matched]
+		if !below || needsLook != nil && needsLook(p) {
+			break
+		}
+		c.key, c.payload, rest = withSuffix(c.key[:shared], suffix), p, after
+		w.inRun++
+	}
+	if taken := len(c.rest) - len(rest); taken > 0 {
+		w.entries, c.rest = append(w.entries, c.rest[:taken]...), rest
+		w.last = append(w.last[:0], c.key...)
+	}
+}
+
+// withSuffix is append. It copies a short suffix with whatever follows that, which needs no call.
+func withSuffix(key, suffix []byte) []byte {
+	const short = 16
+	if len(suffix) > short || cap(suffix) < short || cap(key)-len(key) < short {
+		return append(slices.Grow(key, len(suffix)+short), suffix...)
+	}
+	*(*[short]byte)(key[len(key):][:short]) = [short]byte(suffix[:short])
+	return key[:len(key)+len(suffix)]
 }
 
 // finish empties the writer, and returns a block that lasts until the next add.

@@ -8,6 +8,7 @@ import (
 	"syscall"
 
 	"tidewell.dev/homeport/internal/core/storage/engine"
+	"tidewell.dev/homeport/internal/system/cpucache"
 )
 
 // indexPerStep is how many times its tuning.stepBytes a step may look through, since looking is cheaper than moving.
@@ -131,7 +132,14 @@ func (sw *sweep) remaining(v *version) []uint64 {
 	return slices.DeleteFunc(slices.Sorted(maps.Keys(sw.victims)), func(number uint64) bool { return !v.has(number) })
 }
 
-func (sw *sweep) moves(p payload) bool { return p.located() && sw.victims[p.location().segment] }
+// moves implements mover, as does move.
+func (st *step) moves(p payload) bool {
+	if !p.located() {
+		return false
+	}
+	segment := p.segment()
+	return st.mayBeVictim[segment%uint64(len(st.mayBeVictim))] && st.sweep.victims[segment]
+}
 
 // step is the part of a sweep that makes one version.
 type step struct {
@@ -142,11 +150,16 @@ type step struct {
 	looked                  int // bytes of the index
 	baseBuffer, deltaBuffer []byte
 	victims                 windows
+	// mayBeVictim spares most keys a lookup in a map.
+	mayBeVictim [1 << 10]bool
 }
 
 // run reports whether it reached the last page.
 func (st *step) run() (ended bool) {
 	pages, most := st.from.pages, st.space.store.tuning.stepBytes
+	for segment := range st.sweep.victims {
+		st.mayBeVictim[segment%uint64(len(st.mayBeVictim))] = true
+	}
 	i := st.from.pageOf(st.sweep.next)
 	st.next.pages = append(st.next.pages, pages[:i]...)
 	for ; i < len(pages) && st.written < most && st.looked < indexPerStep*most && st.err == nil; i++ {
@@ -171,13 +184,14 @@ func (st *step) clear(p page) {
 	rewrites := st.underfull() || sw.victims[p.base.at.segment] || p.delta != nil && sw.victims[p.delta.at.segment]
 	var base block
 	delta, err := st.from.peek(p.delta, &st.deltaBuffer)
-	rewrites = rewrites || delta.holds(sw.moves)
+	rewrites = rewrites || delta.holds(st.moves)
 	if err == nil && (rewrites || p.locates) {
 		base, err = st.from.peek(p.base, &st.baseBuffer)
 	}
 	st.looked += len(base) + len(delta)
-	if st.readable(err) && (rewrites || base.holds(sw.moves)) {
-		st.rewrite(p, base, delta, st.move)
+	cpucache.WantSlice(base)
+	if st.readable(err) && (rewrites || base.holds(st.moves)) {
+		st.rewrite(p, base, delta, st)
 	} else {
 		st.keep(p)
 	}
@@ -185,7 +199,7 @@ func (st *step) clear(p page) {
 
 // move copies a value out of a victim. A damaged one stays, unless the victim is overdue.
 func (st *step) move(key []byte, p payload) payload {
-	if !st.sweep.moves(p) || st.err != nil {
+	if st.err != nil {
 		return p
 	}
 	st.job.Step()

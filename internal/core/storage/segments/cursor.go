@@ -22,7 +22,7 @@ func (c *cursor) next() {
 	c.valid = len(c.rest) > 0
 	if c.valid {
 		shared, suffix, p, rest := decodeEntry(c.rest)
-		c.key = append(c.key[:shared], suffix...)
+		c.key = withSuffix(c.key[:shared], suffix)
 		c.payload = p
 		c.rest = rest
 	}
@@ -49,6 +49,23 @@ func (o *overlay) next() {
 		o.older.next()
 	}
 	o.choose()
+}
+
+// copyFollowing is blockWriter.addFollowing, as far as the next key of the other block.
+func (o *overlay) copyFollowing(to *blockWriter, needsLook func(payload) bool) {
+	if o.hides {
+		o.older.next()
+		o.hides = false
+	}
+	other := &o.older
+	if o.at == other {
+		other = &o.newer
+	}
+	var bound []byte
+	if other.valid {
+		bound = other.key
+	}
+	to.addFollowing(o.at, bound, needsLook)
 }
 
 func (o *overlay) choose() {

@@ -17,6 +17,7 @@ type draft struct {
 	space *Space
 	next  *version
 	err   error
+	salt  uint64 // of the space's labels
 	// job lets the work yield to clients.
 	job *engine.Job
 	// compacts says that the job is a compaction, which must leave room for checkpoints.
@@ -38,6 +39,7 @@ type draft struct {
 	pending blockWriter
 	low     []byte
 	hot     bool
+	merged  overlay
 
 	payload, cutBuffer, labelBuffer []byte
 }
@@ -46,7 +48,7 @@ type draft struct {
 func newDraft(from *version, small bool, job *engine.Job) *draft {
 	s := from.space
 	d := &draft{
-		space: s, job: job, values: &stream{space: s},
+		space: s, job: job, salt: s.salt(), values: &stream{space: s},
 		bases: &stream{space: s, mirrored: true}, deltas: &stream{space: s, mirrored: true},
 	}
 	d.next = &version{
@@ -63,6 +65,11 @@ func newDraft(from *version, small bool, job *engine.Job) *draft {
 func (d *draft) check(err error) { d.err = cmp.Or(d.err, err) }
 
 func (d *draft) write(to *stream, data []byte) location {
+	return d.writeAfter(to, data, 0)
+}
+
+// writeAfter returns the location of what follows the first so many bytes of the data.
+func (d *draft) writeAfter(to *stream, data []byte, labelBytes int) location {
 	if to.size >= segmentBytes {
 		d.endSegment(to)
 	}
@@ -76,7 +83,7 @@ func (d *draft) write(to *stream, data []byte) location {
 	if d.err != nil {
 		return location{}
 	}
-	at, err := to.append(data)
+	at, err := to.append(data, labelBytes)
 	d.check(err)
 	d.written += len(data)
 	return at
@@ -193,17 +200,35 @@ func (d *draft) keep(p page) {
 	d.next.pages = append(d.next.pages, p)
 }
 
-// rewrite adds the keys of a page's blocks, each with what keep makes of its payload.
-func (d *draft) rewrite(p page, base, delta block, keep func(key []byte, p payload) payload) {
+// mover gives some values new places as their pages are rewritten.
+type mover interface {
+	moves(p payload) bool
+	move(key []byte, p payload) payload
+}
+
+// rewrite adds the keys of a page's blocks. The mover may be nil.
+func (d *draft) rewrite(p page, base, delta block, m mover) {
 	if d.pending.size() == 0 {
 		d.low, d.hot = p.low, false
 	}
 	d.hot = d.hot || p.base.resident() != nil
 	d.releaseBlock(p.base)
 	d.releaseBlock(p.delta)
-	var keys overlay
+	var moves func(payload) bool
+	if m != nil {
+		moves = m.moves
+	}
+	keys := &d.merged
 	for keys.seek(base, delta, nil); keys.skipDeleted(); keys.next() {
-		d.add(keys.at.key, keep(keys.at.key, keys.at.payload))
+		at := keys.at
+		if m != nil && m.moves(at.payload) {
+			d.add(at.key, m.move(at.key, at.payload))
+		} else {
+			d.add(at.key, at.payload)
+		}
+		if at == &keys.older { // A base deletes nothing.
+			keys.copyFollowing(&d.pending, moves)
+		}
 	}
 	if !d.underfull() {
 		d.endPage()

@@ -10,7 +10,6 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"tidewell.dev/homeport/internal/core/storage/durable"
-	"tidewell.dev/homeport/internal/core/storage/engine"
 )
 
 // Only the index says where a value lies and whose it is. Some values may be the only copy of a write, and must outlive
@@ -56,20 +55,17 @@ func (s *Space) tag() []byte  { return binary.LittleEndian.AppendUint32(nil, uin
 
 // storeLabelled keeps a label and its value together.
 func (d *draft) storeLabelled(key, value []byte) payload {
-	b := binary.LittleEndian.AppendUint64(append(d.labelBuffer[:0], d.space.tag()...), 0)
+	b := binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint32(d.labelBuffer[:0], uint32(d.salt)), 0)
 	b = binary.AppendUvarint(binary.LittleEndian.AppendUint32(b, uint32(len(value))), uint64(len(key)-spaceBytes))
 	b = append(b, key[spaceBytes:]...)
 	labelBytes := len(b)
 	b = append(b, value...)
-	binary.LittleEndian.PutUint64(b[tagBytes:], xxh3.HashSeed(b[sealedFrom:], d.space.salt()))
+	binary.LittleEndian.PutUint64(b[tagBytes:], xxh3.HashSeed(b[sealedFrom:], d.salt))
 	d.labelBuffer = b
 	if len(value) <= MostInlineBytes {
 		return append(append(d.payload[:0], labelledInline...), b...)
 	}
-	at, sum := d.write(d.values, b), engine.ChecksumOf(value)
-	at.offset = at.offset + uint32(labelBytes)
-	at.size = sum.Size
-	at.crc = sum.CRC
+	at := d.writeAfter(d.values, b, labelBytes)
 	if measure := d.space.store.contentBytes; measure != nil {
 		at.contentBytes = measure(key, value)
 	}

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"tidewell.dev/homeport/internal/core/storage/engine"
+	"tidewell.dev/homeport/internal/system/cpucache"
 	"tidewell.dev/homeport/internal/vfs"
 )
 
@@ -135,14 +136,21 @@ func (c *checkpoint) revise(index int) {
 	if c.err != nil {
 		return
 	}
+	// To search a block for a few keys is to wait for most of its lines, one after another.
+	cpucache.WantSlice(delta)
+	cpucache.WantSlice(base)
 	if drops {
 		base, delta = c.drop(base, delta), nil
 	}
 	// A deletion is shorter than the entry that it hides, so a page that has lost all its keys would never reach the
 	// rule above. It would count as live for ever, and every list would have to go through it.
-	if delta = c.amend(base, delta, changes); rewrites || deletes && 2*delta.deletions() > (base.runs()-1)*runLength {
+	located := base
+	if !p.locates {
+		located = nil
+	}
+	if delta = c.amend(located, delta, changes); rewrites || deletes && 2*delta.deletions() > (base.runs()-1)*runLength {
 		p.low = c.boundAfterDrops(p.low, base, delta)
-		c.rewrite(p, base, delta, func(_ []byte, p payload) payload { return p })
+		c.rewrite(p, base, delta, nil)
 	} else {
 		c.releaseBlock(p.delta)
 		p.delta, p.spent = c.writeBlock(c.deltas, delta, p.base.resident() != nil || p.delta.resident() != nil), p.spent+uint32(len(delta))
@@ -195,11 +203,14 @@ func (c *checkpoint) amend(base, delta, changes block) block {
 		at := c.keys.at
 		if c.keys.hides {
 			c.releaseValue(c.keys.older.payload)
-		} else if at == &c.keys.newer {
+		} else if at == &c.keys.newer && base != nil {
 			overwritten, _ := base.find(at.key)
 			c.releaseValue(overwritten)
 		}
 		c.delta.add(at.key, at.payload)
+		if at == &c.keys.older {
+			c.keys.copyFollowing(&c.delta, nil)
+		}
 	}
 	return c.delta.finish()
 }

@@ -52,10 +52,10 @@ func (s *stream) begin() error {
 	return nil
 }
 
-// append adds data to a segment that has been begun.
-func (s *stream) append(data []byte) (location, error) {
-	sum := engine.ChecksumOf(data)
-	at := location{segment: s.segment, offset: uint32(s.size), size: sum.Size, crc: sum.CRC}
+// append adds data to a segment that has been begun. The location leaves out the label, with which the data may begin.
+func (s *stream) append(data []byte, labelBytes int) (location, error) {
+	sum := engine.ChecksumOf(data[labelBytes:])
+	at := location{segment: s.segment, offset: uint32(s.size + labelBytes), size: sum.Size, crc: sum.CRC}
 	return at, s.write(data)
 }
 
