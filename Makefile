@@ -24,7 +24,7 @@ demo: build
 drill: build
 	@BASE_PORT=$(BASE_PORT) scripts/drill
 
-# A minute of the peak, scaled down, on a fresh local cluster with TLS. See docs/benchmark.md.
+# A minute of the peak, scaled down, on a fresh local cluster with TLS. See docs/development/benchmark.md.
 bench: SCALE ?= 0.1
 bench: WORKLOAD ?= benchmarks/workloads/short-peak.json
 bench: BASE_PORT ?= 8100
@@ -171,7 +171,7 @@ bin/sdk/typescript.built: $(NODE_TOOLS) $(wildcard sdk/typescript/*.* sdk/typesc
 		npm pack --silent --ignore-scripts --pack-destination ../../bin/sdk/typescript . ./node_modules/undici >/dev/null
 	touch $@
 
-## To attack it harder. See docs/testing.md.
+## To attack it harder. See docs/development/testing.md.
 .PHONY: simulate simulate-load torture audit audit-programs mutants fuzz model schemathesis alerts chart
 
 # Whole clusters on simulated machines, on every core. SEED replays one run with its logs, and
@@ -200,7 +200,7 @@ torture:
 		-torture.for $(DURATION) -torture.mode $(MODE) -torture.seed $(SEED)
 	go test -count=1 -timeout 0 ./test/bench -run TestRecoveryUnderLoad -v -recovery.writes $(WRITES)
 
-# A second opinion, from a client and a checker that share nothing with the rest. See docs/testing.md.
+# A second opinion, from a client and a checker that share nothing with the rest. See docs/development/testing.md.
 audit:
 	go test -count=1 -timeout 60m -parallel 3 -v ./test/audit/runs
 

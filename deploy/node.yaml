@@ -29,4 +29,4 @@ log-format: json
 # lease: 3.25s # this one may differ between nodes, and be changed by a rolling restart
 # replace-after: 5m
 # default-quota: 1GiB # the most that a tenant without a quota of its own may hold; by default there is no limit
-# vouch-after: 2m # off unless set; read docs/recovery.md first
+# vouch-after: 2m # off unless set; read docs/operations/recovery.md first

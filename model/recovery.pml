@@ -1,4 +1,4 @@
-// Who may go on after memory was lost: the five rules of docs/ownership.md, together.
+// Who may go on after memory was lost: the five rules of docs/development/ownership.md, together.
 //
 // Each region has a directory and a shard, and East has machines for a second of each. Any group can lose power and
 // return on its own disks or on older ones, and a copy of one can start while the original runs. Every message may be lost.

@@ -21,7 +21,7 @@ An order is one commit, which says what to take from the stock and not what the 
 and the replay of a stranded order keeps its number, and takes its goods from the stock as it is by then. If they have
 been sold meanwhile, the order stays in the ledger with the conflict `guard`, for the merchant to decide on. So does the
 cancellation of an order that the other coast has cancelled too. Even --force makes neither, so no goods are sold or put
-back twice. docs/orders.md explains these choices.
+back twice. docs/guides/orders.md explains these choices.
 """
 
 import argparse

@@ -53,7 +53,7 @@ func TestEveryCommandHasExamplesThatExist(t *testing.T) {
 
 func TestTheDocumentsNameCommandsThatExist(t *testing.T) {
 	root, found := os.DirFS("../.."), 0
-	for _, pattern := range []string{"README.md", "docs/*.md", "docs/runbooks/*.md", "deploy/prometheus/alerts.yml"} {
+	for _, pattern := range []string{"README.md", "docs/*.md", "docs/*/*.md", "test/promises/*.md", "deploy/prometheus/alerts.yml"} {
 		names, _ := fs.Glob(root, pattern)
 		for _, name := range names {
 			text, err := fs.ReadFile(root, name)

@@ -1,7 +1,7 @@
 // Package core assembles the deterministic part of a node on a machine, real or simulated.
 //
 // The parts are the packages beneath it. A write goes one way through them: router, admission,
-// shard, replica, and then mirror, to the other region's shard. docs/architecture.md has the map.
+// shard, replica, and then mirror, to the other region's shard. docs/development/architecture.md has the map.
 package core
 
 import (

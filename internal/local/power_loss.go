@@ -18,7 +18,7 @@ func (c *Cluster) powerLoss(ctx context.Context, client *http.Client, token stri
 		return nil
 	}
 	return fmt.Errorf("%w, since neither region can prove its disks current, as after a reboot.\n"+
-		"Run `homeport recover --cluster %s`; see docs/recovery.md", ErrNeedsOperator, c.LayoutPath())
+		"Run `homeport recover --cluster %s`; see docs/operations/recovery.md", ErrNeedsOperator, c.LayoutPath())
 }
 
 func waitsFor(ctx context.Context, client *http.Client, token string, p clusterfile.Node, code string) bool {

@@ -1,6 +1,6 @@
 # 101. Two foundings meet, and both regions stop
 
-**How it showed.** In [the check of the promises](../../docs/promise-verdicts.md), East had moved to new machines. Its founders started on empty disks and founded it again, and West came back on disks from before the move.
+**How it showed.** In [the check of the promises](../../test/promises/verdicts.md), East had moved to new machines. Its founders started on empty disks and founded it again, and West came back on disks from before the move.
 West rightly ignored the second founding, and the first went on writing with the witness's lease. When the network was mended, both regions stopped until East was given `vouch region`. No write was lost.
 
 **Cause.** The second founding's replicas gave up their history, and so asked the first one's groups for a Restart that lists a possible loss. The first directory then counted as restarted, and waited for West to confirm it.

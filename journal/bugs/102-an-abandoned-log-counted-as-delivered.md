@@ -1,6 +1,6 @@
 # 102. An abandoned log counted as delivered
 
-**How it showed.** In [the check of the promises](../../docs/promise-verdicts.md), a survivor acknowledged repeats with `Durability: both` in a cut, while the other region showed that it lacked those writes.
+**How it showed.** In [the check of the promises](../../test/promises/verdicts.md), a survivor acknowledged repeats with `Durability: both` in a cut, while the other region showed that it lacked those writes.
 In another run the survivor then came back on old disks, and 17 such acknowledgements were lost. A possible loss was listed.
 
 **Cause.** A survivor that passes `--log-budget` abandons its log, and raises the undo floor to the log's end (`shard/retention.go`). A shard's next leader takes that floor for what the other region has (`resetSender` in `mirror/send.go`).

@@ -1,6 +1,6 @@
 # 104. An item that is filed while its tenant moves stays open, though its retry is in force
 
-**How it showed.** In [the check of the promises](../../docs/promise-verdicts.md), a disk returned and gave the ledger 14,005 writes while tenants were being moved. One stayed open although its client's retry was in force.
+**How it showed.** In [the check of the promises](../../test/promises/verdicts.md), a disk returned and gave the ledger 14,005 writes while tenants were being moved. One stayed open although its client's retry was in force.
 
 **Cause.** Only a tenant's owner closes such an item, and it did so only as it filed or received it (`noteIfDecided` in `shard/ledger.go`). If the item and a move crossed on the link, neither region was the owner when it saw the item.
 A replay looks for the retry first, so it would have written nothing. But the item was listed and counted as a write that awaits a decision.

@@ -1,6 +1,6 @@
 # 105. A follower took more than it could save, and stopped
 
-**How it showed.** In [the check of the promises](../../docs/promise-verdicts.md), one follower had a disk of 200 MiB, and a tenant wrote large documents in a cut. The node ran out of room while it saved a checkpoint, and exited.
+**How it showed.** In [the check of the promises](../../test/promises/verdicts.md), one follower had a disk of 200 MiB, and a tenant wrote large documents in a cut. The node ran out of room while it saved a checkpoint, and exited.
 It exited again at each start until it was given room. Its shards went on, and nothing was lost.
 
 **Cause.** A follower [declined entries](49-requests-filled-the-disks.md) only once its disk had been *measured* as nearly full (`lacksRoomFor` in `replica/room.go`). That is done once a second, and until then it took any amount, which could be more than the room that was left.

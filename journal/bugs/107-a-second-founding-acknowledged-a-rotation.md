@@ -1,6 +1,6 @@
 # 107. A second founding acknowledged a rotation that the first never heard of
 
-**How it showed.** In [the check of the promises](../../docs/promise-verdicts.md), East had moved to new machines, which were cut off from all but the witness. Its founders started on empty disks, and West came back on disks from before the move.
+**How it showed.** In [the check of the promises](../../test/promises/verdicts.md), East had moved to new machines, which were cut off from all but the witness. Its founders started on empty disks, and West came back on disks from before the move.
 A secret was rotated at the founders. The answer was 200 and not `provisional`, and East's new machines went on honouring the old secret until all met.
 
 **Cause.** The lease [deals with one founding of a region](26-a-region-was-founded-twice.md), but the directories exchanged credentials with whoever answered. That went wrong in five ways.

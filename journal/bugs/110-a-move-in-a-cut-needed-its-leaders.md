@@ -1,6 +1,6 @@
 # 110. A move that a cut had caught was not finished if its shard changed leader
 
-**How it showed.** In an earlier [check of the promises](../../docs/promise-verdicts.md). A cut caught a move, the shard changed leader, and the tenants had no writer until the heal, though both regions reached the witness. Nothing was lost, and the status named them.
+**How it showed.** In an earlier [check of the promises](../../test/promises/verdicts.md). A cut caught a move, the shard changed leader, and the tenants had no writer until the heal, though both regions reached the witness. Nothing was lost, and the status named them.
 
 **Cause.** [The witness passes such a move on](72-a-cut-leaves-a-moving-tenant-with-no-writer.md), in sealed parcels. The sender needed the receiver's address, the key for the seal, and the key of its inbox. It had them only in memory, from the last hello of the other leader.
 A new sender had none of them, and a new receiver had another address and another key.

@@ -1,6 +1,6 @@
 # 111. A shard that had missed a takeover showed stranded writes as confirmed
 
-**How it showed.** In an earlier [check of the promises](../../docs/promise-verdicts.md). West took over and then stopped. East woke, and was told to take over in its turn. For the seconds until its shards did, it showed writes that West's takeover had stranded, without `Homeport-Unconfirmed`.
+**How it showed.** In an earlier [check of the promises](../../test/promises/verdicts.md). West took over and then stopped. East woke, and was told to take over in its turn. For the seconds until its shards did, it showed writes that West's takeover had stranded, without `Homeport-Unconfirmed`.
 
 Looking for the cause found a worse case, with no rival. West takes over, and one of its shards then loses two machines. East is [reinstated without that shard](57-no-true-word-ended-two-waits.md).
 Its copy refused writes, but showed the stranded ones and none of West's, as confirmed, until those machines returned. A backup takes the lack of that mark as proof that it is reading the owner.

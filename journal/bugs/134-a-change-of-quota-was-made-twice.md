@@ -30,7 +30,7 @@ Where two histories meet, the retries in either are set aside before they are co
 As with any write, a retry is a new change in a region that has yet to hear of the first attempt. A change of the survivor's own that it undoes is put back at the rejoin ([1141](1141-a-stranded-quotas-retry-undid-a-later-change.md)).
 The retries stand if more than 32 changes of one tenant were retried. And of two histories that both await one creation, which takes two takeovers that each undo it, the later term's is kept.
 
-Neither of those breaks a promise. The quota that stands is the one that was answered last, and the repeat of a change that is not in force is a new change ([B15](../../docs/promise-list.md#b-writes)).
+Neither of those breaks a promise. The quota that stands is the one that was answered last, and the repeat of a change that is not in force is a new change ([B15](../../test/promises/README.md#b-writes)).
 Each change is in force once at most, and the takeover counts those that it stranded in `undone_quotas` (L2). To set retries aside goes beyond that.
 
 **What that cost.** An entry lists up to 33 earlier changes, twice. Decisions and the shard's state have new fields.

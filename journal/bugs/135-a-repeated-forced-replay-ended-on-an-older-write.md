@@ -28,6 +28,6 @@ For an absent record the shard reads the ledger's own deletes of it (`remadeDele
 **Cost.** A request has one more field. An item that was overtaken must be discarded, or forced alone. So must one that is later but cannot be shown to be, such as a lost delete after a restart, or a command of a Raft log after an entry. So must a write of a lost history that followed a restart of its shard's processes, even one in turn, if an earlier write of that history touched the same record. The run then exits with an error, and the record holds the other write until the operator decides. If a client has written the record since the later replay, force overwrites that, as it always does.
 It also overwrites the replay of a put that was closed, with all its tenant's others, before this one reached the ledger. By then that is a write like any other, and the item shows it as `current`. The first fix's help text claimed otherwise.
 
-None of that breaks a promise. An item that is refused stays open, and the command says so. Only a replay without force is promised never to overwrite a later write, and [the API](../../docs/api.md) gives these limits of `in_order`.
+None of that breaks a promise. An item that is refused stays open, and the command says so. Only a replay without force is promised never to overwrite a later write, and [the API](../../docs/reference/api.md) gives these limits of `in_order`.
 
 **Found by** an independent tester of the operator's tools, on real processes.

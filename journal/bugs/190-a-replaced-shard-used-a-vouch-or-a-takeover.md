@@ -18,6 +18,6 @@ Until it has raised its epochs the lease does not cover it, so its reads are mar
 If that is dead, they wait for `vouch region`, which is then true (`TestAVouchEndsTheWaitThatAShardsFormerMachinesCause`). `TestASurvivorGoesOnWhenAShardsFormerMachinesReturn` was expected to fail.
 To go on unasked, the shard would have to know that the rival's epochs were all below its own. The erased replica does not say that, and no fix was tried.
 
-**Not covered,** by reading only. A new founding that goes on by a false word, while such machines run, has agreed no epoch bump by which they could tell. That breaks no promise: [a false word](../../docs/promises.md#what-is-not-true) can always give two writers.
+**Not covered,** by reading only. A new founding that goes on by a false word, while such machines run, has agreed no epoch bump by which they could tell. That breaks no promise: [a false word](../../docs/reference/promises.md#what-is-not-true) can always give two writers.
 
 **Found by** an independent tester of the fix of bug 174, on real processes.

@@ -8,7 +8,7 @@
 A first try left out each entry that had arrived. That failed, since the entry in which the survivor kept the key could be stranded in its turn.
 
 If all had arrived, the keys and settings that the survivor kept and never sent are back only when it returns. Until then a repeat is a new change, as in any region that lacks the first attempt.
-That breaks no promise: the first attempt was stranded and is not in force, so its repeat is new (B15 in [the list](../../docs/promise-list.md)). The survivor's own setting is stranded too, and gives way to that later decision.
+That breaks no promise: the first attempt was stranded and is not in force, so its repeat is new (B15 in [the list](../../test/promises/README.md)). The survivor's own setting is stranded too, and gives way to that later decision.
 
 We did not take the keys from the kept settings. Those are only each tenant's last, whose history stops at a change without a key. And they are kept for good, so they would revive keys that had expired.
 

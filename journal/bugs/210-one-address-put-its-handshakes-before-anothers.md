@@ -10,6 +10,6 @@ An operator at the flood's own address still waited 24 s, nearly all of it for t
 
 **Test.** `TestOneAddressCannotPutItsNewConnectionsBeforeAnothers` in `internal/node/api/gate`, and `TestAConnectionOnProbationIsNotWrittenToWithoutEnd` in `internal/node/api`.
 
-**Cost.** A second table of usage for each gate. A flood from the operator's own address still delays it, as [security.md](../../docs/security.md#not-defended) says.
+**Cost.** A second table of usage for each gate. A flood from the operator's own address still delays it, as [security.md](../../docs/operations/security.md#not-defended) says.
 
 **Found by** an independent tester of the front door, on real processes.

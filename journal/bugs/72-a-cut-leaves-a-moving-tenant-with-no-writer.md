@@ -1,6 +1,6 @@
 # 72. A cut leaves a tenant that is being moved with no writer
 
-**How it showed.** In [the check of the promises](../../docs/promise-verdicts.md), a cut began while a move was on the link. Forty tenants had no writer until the heal. Nothing was lost, no answer was wrong, and the status named them.
+**How it showed.** In [the check of the promises](../../test/promises/verdicts.md), a cut began while a move was on the link. Forty tenants had no writer until the heal. Nothing was lost, no answer was wrong, and the status named them.
 
 **Cause.** The old owner stops at the move's entry, and the new owner starts when that entry arrives. Between two sites no design avoids the gap. With a witness, both regions still have a way to reach each other, and it was not used.
 

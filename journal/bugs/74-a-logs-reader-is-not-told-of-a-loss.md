@@ -1,6 +1,6 @@
 # 74. A reader whose mark is past the end of a log is not told of a loss
 
-**How it showed.** In [the check of the promises](../../docs/promise-verdicts.md), West came back on old disks while readers followed its logs by `mark`. At rest, six readers had offsets past the ends of their logs, and got empty pages where they should have got `lost`.
+**How it showed.** In [the check of the promises](../../test/promises/verdicts.md), West came back on old disks while readers followed its logs by `mark`. At rest, six readers had offsets past the ends of their logs, and got empty pages where they should have got `lost`.
 So they kept entries that no longer exist. A check of `cd3f5b49` had seen the like once, and had not explained it.
 
 **Cause.** `ShardState.Fate` calls a position `NotYet` if it lies past the log's end, in an incarnation that the replica has never heard of, and in no earlier term. That is right for a replica that is behind. It is wrong when the incarnation was lost

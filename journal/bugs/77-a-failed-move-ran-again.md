@@ -31,7 +31,7 @@ An operation of several shards now ends with a survey of their terms, and fails 
 **What cannot be known.** A shard's memory is bounded. If it has had 64 later orders, as it may under a directory on old disks or while the operation awaits a rejoin, the operation ends in a new state, `unknown`, where it used to say `failed`.
 So does a change of homes alone that may have been lost with its disks, since a disk that returns would make it again. And if both regions return on disks from before a cancellation, it is [lost like any write of which no copy is left](../findings/loose-ends-moves.md#a-failure-that-both-regions-have-lost), and a possible loss is listed.
 
-**Tests.** `test/stories/moves/failed_move_test.go`, and five planted bugs. [The checker](../../docs/testing.md) no longer excuses a `failed` that a takeover cut short, or that met one region's old disks.
+**Tests.** `test/stories/moves/failed_move_test.go`, and five planted bugs. [The checker](../../docs/development/testing.md) no longer excuses a `failed` that a takeover cut short, or that met one region's old disks.
 Three tests had waited for `failed` while the other region could not know of it, and now wait for the backlog or the heal first. One had demanded `failed` of a move that was done.
 
 **Cost.** A move that gives up stays `running` until its backlog has drained, and one that a takeover cut short until the deposed region has rejoined, on empty disks if need be. The latter does not count towards the 64 operations that may run at once.

@@ -10,7 +10,7 @@ Many tenants could still add up. So once a shard's have wasted a sixteenth of it
 
 **Cost.** Honest tenants must then delete in small commits, until the link heals.
 
-**What stands.** A new leader counts afresh, against the room that is left. Tenants without quotas can fill a disk with their records, and credentials a shard with tenants, as [security.md](../../docs/security.md) says. That breaks no promise: it is the use that an operator allowed them, the excess is refused, and reads and deletes go on.
+**What stands.** A new leader counts afresh, against the room that is left. Tenants without quotas can fill a disk with their records, and credentials a shard with tenants, as [security.md](../../docs/operations/security.md) says. That breaks no promise: it is the use that an operator allowed them, the excess is refused, and reads and deletes go on.
 
 **Test.** `TestCommitsThatFreeNothingDoNotUseUpTheRoomForDeletes`, `TestManyTenantsTogetherDoNotUseUpTheRoomForDeletes`.
 

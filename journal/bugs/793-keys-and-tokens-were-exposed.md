@@ -18,7 +18,7 @@ mounts the region's keys. It copies the pod's own folder to a volume in memory, 
 
 **What stands.** The sidecar and the pod's machine have all the region's keys; ending that takes a driver that issues
 them for each pod. That breaks no promise: any one node's key already allows everything, as
-[security.md](../../docs/security.md) says. Nor is it promised that a single certificate can be revoked, or that guesses
+[security.md](../../docs/operations/security.md) says. Nor is it promised that a single certificate can be revoked, or that guesses
 at a secret which its owner chose are slowed. The sidecar has run only in the test's stand-in for Kubernetes.
 
 **Test.** `checkKeys` in `TestRoutineWorkOnPodsNeedsNobodyAndListsNoLoss`, and case `a token in a link` of

@@ -1,6 +1,6 @@
 # 88. Deleted documents stayed in the ledger for ever
 
-**How it showed.** A write was stranded and replayed, and its client then deleted the record. [deploy.md](../../docs/deploy.md) says that what is deleted leaves the disks, but the closed item kept that document, and the one before it, for ever.
+**How it showed.** A write was stranded and replayed, and its client then deleted the record. [deploy.md](../../docs/operations/deploy.md) says that what is deleted leaves the disks, but the closed item kept that document, and the one before it, for ever.
 
 **The cause.** No item leaves the ledger, and nothing took the documents out of one.
 

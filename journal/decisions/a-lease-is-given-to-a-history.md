@@ -4,7 +4,7 @@
 cluster maps whether a shard's machines had been replaced. They missed some (bugs 3, 185 and 192), and stopped healthy shards (124, 169, 190, 192 and 208).
 
 **The decision.** The directory records which history of each shard is the present one, and grants time only to that.
-[ownership.md](../../docs/ownership.md#the-five-rules-of-recovery) has the rules.
+[ownership.md](../../docs/development/ownership.md#the-five-rules-of-recovery) has the rules.
 
 ## The choices
 

@@ -29,7 +29,7 @@ Medians hardly move. The p99 is still up to eighteen times the quiet one, and we
 
 ## The design
 
-[security.md](../../docs/security.md#what-a-client-can-take) has the rules. These were the choices.
+[security.md](../../docs/operations/security.md#what-a-client-can-take) has the rules. These were the choices.
 
 - **Shares of memory.** An equal part for each holder needs their number, and a fixed part for each tenant needs a number that nobody knows. We took the dynamic
   threshold of shared-buffer switches: a payer may hold a multiple of what is still free. It needs no state beyond a counter.

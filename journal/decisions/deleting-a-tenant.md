@@ -4,8 +4,8 @@
 
 A customer who leaves may demand that its data goes. Everything else in Homeport is built so that nothing goes: a takeover
 undoes entries, the ledger keeps what was undone, and an old disk hands over whatever it alone has. A deletion has to get
-past all three, and must then reach bytes that no key names any more. [api.md](../../docs/admin-api.md#deleting-a-tenant) has the
-promises and their limits, and [architecture.md](../../docs/architecture.md#deleting-a-tenant) the steps.
+past all three, and must then reach bytes that no key names any more. [api.md](../../docs/reference/admin-api.md#deleting-a-tenant) has the
+promises and their limits, and [architecture.md](../../docs/development/architecture.md#deleting-a-tenant) the steps.
 
 ## The roofline
 

@@ -4,7 +4,7 @@
 Its page shows why none can be right: a rehearsal and a restore are one run. [Bug 185](../bugs/185-a-shard-that-was-empty-in-both-regions-passed-for-new.md) and
 [bug 8](../bugs/08-an-older-use-of-a-key-superseded-a-write.md) came from two shards that had both forgotten confirming each other.
 
-**The decision.** [Both cases wait for a word](../../docs/ownership.md#forks). The dates of bumps and meetings, the note of a proved restart and the witness's word on successors are deleted.
+**The decision.** [Both cases wait for a word](../../docs/development/ownership.md#forks). The dates of bumps and meetings, the note of a proved restart and the witness's word on successors are deleted.
 
 | Choice | The alternative | Why not |
 |---|---|---|

@@ -1,7 +1,7 @@
 # One command to recover, and one to found
 
 **The problem.** The runbook had 49 rows, and each alarm named its own sequence of words. When East lost power and the survivor died, it took a vouch, a restart of the witness,
-a failover with two flags and another vouch. [The five rules](../../docs/ownership.md#the-five-rules-of-recovery) make more outages wait, so the way out had to be one step.
+a failover with two flags and another vouch. [The five rules](../../docs/development/ownership.md#the-five-rules-of-recovery) make more outages wait, so the way out had to be one step.
 
 ## Recover
 

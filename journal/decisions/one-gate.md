@@ -10,7 +10,7 @@ queued those answers without limit. Meanwhile honest callers met the defences: 4
 
 ## The design
 
-[security.md](../../docs/security.md#what-a-client-can-take) has the rules. These were the choices.
+[security.md](../../docs/operations/security.md#what-a-client-can-take) has the rules. These were the choices.
 
 - **The turn begins at the socket.** A middleware in front of the handlers would have missed the handshakes and whatever gRPC answers by itself. So the read of a socket returns only once it has a slot, and keeps
   it until the next read. The danger is that code which is not ours then blocks with the slot. We end the turn at each such place that we found in net/http, and a turn that lasts 20 ms loses its slot in any case.

@@ -2,7 +2,7 @@
 
 **The problem.** For three rounds the count of open bugs stayed between 10 and 16. Each fix improved a guess, and came with a small model
 of that guess alone (`foundings`, `replaced`, `copies`, `seats`, `dates`, `successors`, `blackout`). Each of those models held, and
-testers still broke most fixes, because the holes lay between them. [The five rules](../../docs/ownership.md#the-five-rules-of-recovery) replace the guesses. They had
+testers still broke most fixes, because the holes lay between them. [The five rules](../../docs/development/ownership.md#the-five-rules-of-recovery) replace the guesses. They had
 been written down, but not checked.
 
 **What we did.** `model/recovery.pml` has directories, shards, the witness and a truthful operator in one state space. It has 5.4 million

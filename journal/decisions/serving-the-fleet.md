@@ -47,7 +47,7 @@ We kept the three threads and the answers that leave with their round, and did n
 
 1. **With net/http's client** the generator fell behind, and took 31 cores where our own pool later took 9. The generator now writes each request itself, on a pooled connection. On one cell write p99 was then 31 ms.
 2. **That pool opened a connection for each request that found none free.** At full size a cold gateway's first tenth of a second started thousands. One machine opened 100,000 in ten seconds and spent 86% of its time in the kernel, and 57 to 81% of the requests
-   were missed. The pool now opens one at a time. Real pools that grow without a bound would do the same, so [gateway.md](../../docs/gateway.md) warns of it.
+   were missed. The pool now opens one at a time. Real pools that grow without a bound would do the same, so [gateway.md](../../docs/operations/gateway.md) warns of it.
 3. **The gate of a node** halves its slots whenever its own watch is late, to keep a processor for the lease. A gateway shares its machine with applications, so it is always late, and came down to one slot. At full size 14% were missed.
    On four busy cores a gateway that was offered 18,000 reads a second served 11,100, with a second of queue; with more threads, 11,400; with fixed slots, all of them. A gateway has no lease, so its gate is now wide.
 

@@ -17,5 +17,5 @@ waited for longer than a write may live.
 
 The same now goes for a connection of gRPC ([bug 177](../bugs/177-a-frozen-node-made-calls-that-had-been-given-up.md)), and for a write that a gateway holds ([bug 178](../bugs/178-a-frozen-gateway-made-writes-that-had-been-given-up.md)).
 
-A stream that is *opened* on a frozen node looks new. The Go client pings first and sends nothing until that is answered; [api.md](../../docs/api.md) asks the same of others.
+A stream that is *opened* on a frozen node looks new. The Go client pings first and sends nothing until that is answered; [api.md](../../docs/reference/api.md) asks the same of others.
 A write that a network holds on its way to a running node is not covered, on any protocol.

@@ -63,7 +63,7 @@ Going on after a timeout by default, with a loss window, would have been one lin
 The simulator's operator used to vouch whenever a machine was destroyed and another had restarted. It now does so only for an unproved restart with no standing word, and half of all runs end with a blackout.
 
 - Seed 4004598 wrote on after stranded creations had been replayed, which no run had done. The replay chose an epoch above every takeover, but not above a raise, so a tenant went from epoch 2,000,004 to 5. That is mended.
-- Seed 9101006 was the simulator's own fault. A takeover on a false word was lost with its disks, which [leaves no trace](../../docs/promises.md#what-is-not-true), and the blackout still held the other region to it.
+- Seed 9101006 was the simulator's own fault. A takeover on a false word was lost with its disks, which [leaves no trace](../../docs/reference/promises.md#what-is-not-true), and the blackout still held the other region to it.
 - The real-process test of `vouch disks` killed processes and called that a power loss. The shard now rightly goes on by itself, so the test also drops the watermarks.
 
 Without the new rules 8 of 40 seeds fail. With them, `make simulate FROM=9110000 SEEDS=3000` at `d803e6e` failed one seed, 9111324, in a story with no machine missing:

@@ -1,6 +1,6 @@
 # Which of the old guards stay
 
-**The problem.** [The five rules](../../docs/ownership.md#the-five-rules-of-recovery) were built beside the guards that they were to replace. We expected that about 1,450 lines could then go.
+**The problem.** [The five rules](../../docs/development/ownership.md#the-five-rules-of-recovery) were built beside the guards that they were to replace. We expected that about 1,450 lines could then go.
 
 **What we did.** Twelve guards each got a switch, in a copy of `f5894ee6`. The stories of `copies`, `olddisks`, `takeovers` and `credentials` ran with all twelve off.
 Those that failed ran again with single guards off, to find which guard each needs.

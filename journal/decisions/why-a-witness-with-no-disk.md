@@ -22,7 +22,7 @@ failover needs a person. Only a third site can break the tie, and whatever runs 
   recorded the new run in place of the old one. A vote of the old run is then either among what it read, or can no longer be used.
 - It cannot know which leases it gave, so it assumes the longest that could have been, and a takeover waits that out.
 
-So a crash, an empty machine and an old machine are one case, which every start exercises. [ownership.md](../../docs/ownership.md) has the rules, and [the models](../findings/what-the-models-found.md) check them with restarts of the witness.
+So a crash, an empty machine and an old machine are one case, which every start exercises. [ownership.md](../../docs/development/ownership.md) has the rules, and [the models](../findings/what-the-models-found.md) check them with restarts of the witness.
 
 **What we had not foreseen.** Since a restarted witness is harmless until it has heard both regions, restarting it is a fence that any operator can set. `failover --witness-stopped` [came to rest on that](a-survivor-needs-no-human.md).
 

@@ -1,6 +1,6 @@
 # How to check each promise
 
-2027-01-08. The ids are those of [the checklist](../../docs/promise-list.md). Record every request and answer, and the faults, with
+2027-01-08. The ids are those of [the checklist](../../test/promises/README.md). Record every request and answer, and the faults, with
 their times on one clock. Give every write a value that no other has.
 
 | Id | How a record checks it |

@@ -1,6 +1,6 @@
 # Generation counters, and words in the code
 
-2027-01-08. [architecture.md](../../docs/architecture.md) has the main ones. This is how it stood at `25bedfdd`.
+2027-01-08. [architecture.md](../../docs/development/architecture.md) has the main ones. This is how it stood at `25bedfdd`.
 
 ## Generation counters
 

@@ -1,6 +1,6 @@
 # How callers share a node
 
-2027-01-08. [security.md](../../docs/security.md) has the outline. This is how it stood at `25bedfdd`.
+2027-01-08. [security.md](../../docs/operations/security.md) has the outline. This is how it stood at `25bedfdd`.
 
 ## What a client can take
 

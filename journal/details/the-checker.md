@@ -1,6 +1,6 @@
 # What the checker and the simulator demand
 
-2027-01-08. [testing.md](../../docs/testing.md) says how to run them. This is how it stood at `25bedfdd`.
+2027-01-08. [testing.md](../../docs/development/testing.md) says how to run them. This is how it stood at `25bedfdd`.
 
 ## What the checker demands
 

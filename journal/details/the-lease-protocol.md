@@ -1,6 +1,6 @@
 # The lease protocol, rule by rule
 
-2027-01-08. [ownership.md](../../docs/ownership.md) has the outline. This is how it stood at `25bedfdd`.
+2027-01-08. [ownership.md](../../docs/development/ownership.md) has the outline. This is how it stood at `25bedfdd`.
 
 ## The rules
 

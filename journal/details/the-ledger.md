@@ -1,6 +1,6 @@
 # The ledger and retries in rare cases
 
-2027-01-08. [ledger.md](../../docs/ledger.md) has the usual ones. This is how it stood at `25bedfdd`.
+2027-01-08. [ledger.md](../../docs/guides/ledger.md) has the usual ones. This is how it stood at `25bedfdd`.
 
 A page of the ledger has `"complete": false`, and the status `"stranded_complete": false`, while more stranded writes may be on their way: from a takeover
 until the deposed region is reinstated, while a region lacks its lease, while a shard has no leader or has yet to follow a takeover, and while a replica has writes to file that it rescued from a damaged log, in this region or, if the link is up, in the other. A disk that has yet to return is not known of. An empty page or a `stranded_open` of 0 then proves nothing.

@@ -47,4 +47,4 @@ Three nodes a region with 512 MiB each, without TLS, on five cores of a machine 
 `TestAttacks/questions_for_every_shard` then failed once on a busy machine: a neighbour's small write was refused for memory, under the same credential as the flood. We first blamed the memory of the flood's batches, which is charged without a check,
 but it measured 0.2% of the pool. The flood holds 63%, and a credential must leave free a third of what it holds. So any other credential that takes half of the rest leaves it over its share, and all its tenants are refused with a fifth of the pool free.
 A unit test shows that. We suppose that the other credential was that of the attack before, whose connections were still being read, but did not see the failure again.
-A quota account that holds under 16 KiB may now take its credential to seven eighths. That does not help a tenant whose own large commits are waiting, which [is still open](../../docs/security.md#not-defended).
+A quota account that holds under 16 KiB may now take its credential to seven eighths. That does not help a tenant whose own large commits are waiting, which [is still open](../../docs/operations/security.md#not-defended).

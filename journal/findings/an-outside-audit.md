@@ -4,7 +4,7 @@
 
 The fault tests and the simulator share one checker, written beside the server. If both misread a promise in the same way,
 nothing would show it. So [audit/](../../test/audit) was written from the documents and a running cluster alone, in the standard
-library. [docs/promises.md](../../docs/promises.md) has its verdict.
+library. [docs/promises.md](../../docs/reference/promises.md) has its verdict.
 
 **How it judges.** Every write carries its own name in its first document, and the final logs give each tenant a tree of
 versions. After that no search is needed: a page names its `seq`, a token names a version, and real time is a running maximum.

@@ -2,7 +2,7 @@
 
 2027-01-04
 
-The simulator runs the real core on fake time, network and disks; [docs/testing.md](../../docs/testing.md) describes it.
+The simulator runs the real core on fake time, network and disks; [docs/testing.md](../../docs/development/testing.md) describes it.
 Of its first 600 seeds, 41 failed. Every seed below is kept in `test/simulation/testdata/seeds.txt`.
 
 Each run draws only a few kinds of fault, and strikes with them often. A run costs about half a second of one core,
@@ -163,7 +163,7 @@ On that word they now compare logs afresh.
 - A ruler dies, and the other region takes over by `confirm_down` while it cannot reach the witness. If the ruler comes back
   first, the witness confirms it and both write (seeds 7995, 8837). To the ruler and the witness this looks exactly like the other region being dead, so the only mend is that
   the witness never confirms. Then a survivor that lost power would always wait for an operator, which is far likelier. We kept
-  the rule and [documented the wait](../../docs/ownership.md). The simulator counts the word as false only if the return comes before it is over.
+  the rule and [documented the wait](../../docs/development/ownership.md). The simulator counts the word as false only if the return comes before it is over.
 
 One that it could not find, since it always brings a region back: a shard whose ruler died for good during its re-seed
 waited for ever. A `vouch` for the disks now frees it. We did not let the failover itself do so: it may wipe half a snapshot,
@@ -232,7 +232,7 @@ nothing either. Pebble's own files are spared, since its goroutines do not follo
 ## How far it has run
 
 Three whole passes over seeds 1 to 10,000 failed 9, then 1 (seed 8590), then none. Seeds 10,001 to 20,000, which had never
-been run, then passed at the first try; [docs/testing.md](../../docs/testing.md) has the commits. A change to the core's timing
+been run, then passed at the first try; [docs/testing.md](../../docs/development/testing.md) has the commits. A change to the core's timing
 deals every seed a new run, and one such change exposed seed 3883, so a clean pass speaks only for its own commit.
 
 ## Sweeps before the fault of copies
@@ -249,7 +249,7 @@ deals every seed a new run, and one such change exposed seed 3883, so a clean pa
 | `f03b6da` | `make simulate SEEDS=2000 FROM=31000000` | 0 of 2,000 | 103,828 | 3,343 | 1,718,119 | 95,251 |
 | `42c5464` | `make simulate SEEDS=1000 FROM=31003000` | 0 of 1,000 | 51,815 | 1,698 | 856,728 | 46,117 |
 
-Three later sweeps had about 30,000 fresh seeds each, half of them with damaged disks. **7, 5 and 3 of them failed,** the last on `2984541`. All those are mended and kept, but for [one known defect](../../docs/promises.md#known-defects).
+Three later sweeps had about 30,000 fresh seeds each, half of them with damaged disks. **7, 5 and 3 of them failed,** the last on `2984541`. All those are mended and kept, but for [one known defect](../../docs/reference/promises.md#known-defects).
 No sweep of that size has yet passed on the present faults. On `645dc4d9`, 3,200 fresh seeds passed: half with stories, a quarter with damaged disks and a quarter plain.
 Of about 4,800 on `77615d70` and `3c7f658e`, a third of each kind, three failed. They were bugs 162, 165, 167 and 168. After their fixes, three of 2,400 failed on `24f85233`: bugs 169 and 170, which are mended too.
 On `8662d051`, a few fixes before the last, 4,550 fresh seeds passed: a quarter with stories, and half of the rest with damaged disks. Seed 2000761097 had failed shortly before, and is [bug 208](../bugs/208-an-erased-replica-lost-its-proof.md).

@@ -1,6 +1,6 @@
 # Earlier audits, sweeps and torture runs
 
-2027-01-08. These are the runs up to `25bedfdd`. [The verdicts](../../docs/promise-verdicts.md) have the latest check.
+2027-01-08. These are the runs up to `25bedfdd`. [The verdicts](../../test/promises/verdicts.md) have the latest check.
 
 ## The audit of `63d2b5c`
 

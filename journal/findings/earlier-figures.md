@@ -2,7 +2,7 @@
 
 2027-01-05
 
-**Superseded** by [performance.md](../../docs/performance.md), from which this page was moved.
+**Superseded** by [performance.md](../../docs/reference/performance.md), from which this page was moved.
 
 All that follows is from before the present store, and is judged against the looser targets of that time. It was measured on `18b32cc` unless it says otherwise, with four-core load machines.
 † marks a run in which 1% of operations left more than 9 ms late. The reports are in the history, under `benchmarks/results` at `2984541`.
@@ -107,7 +107,7 @@ takeover and its return: 76,754 calls, 1,417 writes stranded, none lost, no viol
 ## On one machine
 
 `make compare ROUNDS=3`, about 35 minutes. Commit `63d2b5c` on a quiet 32-core AMD EPYC virtual machine. Each system's servers have the same
-8 cores, with fsync, TLS and authentication; [benchmark.md](../../docs/benchmark.md#the-comparison) says what PostgreSQL 15 is spared, and what *grouped* is.
+8 cores, with fsync, TLS and authentication; [benchmark.md](../../docs/development/benchmark.md#the-comparison) says what PostgreSQL 15 is spared, and what *grouped* is.
 The rounds were run back to back as three calls of `benchmarks/compare/run -rounds 1 -baseline BUILD_OF_a494cd3`, in each of which the systems take turns at every trial.
 Figures are the median of the three, with the range; no round was left out. No answer was wrong and no write lost. The causes given below come from the journal: these rounds were not profiled.
 

@@ -2,7 +2,7 @@
 
 2027-01-04 to 2027-01-08
 
-**Superseded** by [performance.md](../../docs/performance.md), from which this page was moved. Each run is judged against the targets of its day.
+**Superseded** by [performance.md](../../docs/reference/performance.md), from which this page was moved. Each run is judged against the targets of its day.
 
 ## The worst day
 
@@ -50,7 +50,7 @@ These ran side by side on one such machine, with the drain's pace of `2376a174` 
 
 ## Beside PostgreSQL
 
-`benchmarks/compare/run` at `c797469`, three rounds on a 32-core virtual machine, with 8 cores for each system's servers. [benchmark.md](../../docs/benchmark.md#the-comparison) says what PostgreSQL is spared. The ratios are over the better of its two forms.
+`benchmarks/compare/run` at `c797469`, three rounds on a 32-core virtual machine, with 8 cores for each system's servers. [benchmark.md](../../docs/development/benchmark.md#the-comparison) says what PostgreSQL is spared. The ratios are over the better of its two forms.
 
 | | Must | Homeport | PostgreSQL | Ratio | |
 |---|---|---|---|---|---|
@@ -117,7 +117,7 @@ of them on one cell: [imports and the loop](../decisions/imports-and-the-loop.md
 
 ### The fleet
 
-The peak from many processes, on `5df41d4`, on 2027-01-05. The servers are as above. Twelve eight-core machines each ran 4 or 16 generators and, on loopback, one [gateway](../../docs/gateway.md) for each region,
+The peak from many processes, on `5df41d4`, on 2027-01-05. The servers are as above. Twelve eight-core machines each ran 4 or 16 generators and, on loopback, one [gateway](../../docs/operations/gateway.md) for each region,
 so only the hop from the gateways to the nodes had TLS. Machine `m` ran parts `m`, `m+12` and so on, with `--via gateways` or `--via http`. The four kinds of run took turns, three times, on one set of machines.
 **Each figure is only 13 seconds,** after 4 of warming up. None of these runs gave a wrong answer or lost a write. [results/2027-01-05](../../benchmarks/results/2027-01-05) has the reports.
 

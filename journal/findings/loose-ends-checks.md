@@ -6,7 +6,7 @@ These were known by reading, or seen once. Each was looked at again after `892b8
 
 The story that found [bug 74](../bugs/74-a-logs-reader-is-not-told-of-a-loss.md) also broke fourteen other promises, since its checker takes the order of writes from the logs' readers.
 Its saved record was judged again with one change: the six readers that got empty pages withdraw their entries, as they do when they are told `lost`. All fourteen then hold. What is left is
-a takeover that was lost with its disks: a repeated key had two answers, and a provisional `stranded` was taken back. [The promises](../../docs/promises.md) list both.
+a takeover that was lost with its disks: a repeated key had two answers, and a provisional `stranded` was taken back. [The promises](../../docs/reference/promises.md) list both.
 The same seed was played again with the fix and broke nothing, but that run lost no takeover, so `lost_mark_test.go` has the case as a story.
 
 ## A region that loses power in a cut cannot serve reads
@@ -39,7 +39,7 @@ The first is enough to explain it. The second cannot be ruled out for that one r
 ## A gateway that has served nobody knows only its seeds
 
 That is so, and follows from two rules: a gateway has no secret, and a node shows its routes to no stranger. The gateway asks with the first token that a node accepts, so it learns of new nodes
-at its first request, from any seed that answers. If none of a region's seeds is left it cannot find that region, and neither could it after a restart. No answer is wrong. [The guide](../../docs/gateway.md#installing-it) now says to keep the file current.
+at its first request, from any seed that answers. If none of a region's seeds is left it cannot find that region, and neither could it after a restart. No answer is wrong. [The guide](../../docs/operations/gateway.md#installing-it) now says to keep the file current.
 
 ## Overload
 

@@ -1,6 +1,6 @@
 # What stays undefended, and why
 
-The list under [Not defended](../../docs/security.md#not-defended) was gone through for anything by which one cheap caller can stop the others, or read their data. Nothing on it reads data.
+The list under [Not defended](../../docs/operations/security.md#not-defended) was gone through for anything by which one cheap caller can stop the others, or read their data. Nothing on it reads data.
 Four things could stop others, and are mended: [a tenant with no quota](../bugs/68-a-quota-did-not-bound-a-cut.md), [stuck reads](../bugs/81-stuck-reads-took-every-slot.md),
 [the kernel's queue of connections](../bugs/82-a-flood-overflowed-the-kernels-queue.md) and [its buffers for strangers](../bugs/83-strangers-filled-the-receive-buffers.md). What follows is argued, and was not measured again.
 

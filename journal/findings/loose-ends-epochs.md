@@ -17,7 +17,7 @@ An import could begin a tenant above no more than 2³² − 1. So after 4,295 bu
 ## Are epochs above 2⁵³ rounded?
 
 Not by Homeport. After 900 bumps, or an import that high, an epoch no longer fits a double. JSON and the headers give every digit, and a write's epoch is compared as an integer (`TestAnyEpochThatATenantCanHaveCrossesHTTPExactly`).
-The console did round what it showed, and now keeps the digits in a browser that offers them. A client that parses JSON numbers as doubles must not name such an epoch: it may be refused for ever, or name the next one. [The API](../../docs/glossary.md) says so.
+The console did round what it showed, and now keeps the digits in a browser that offers them. A client that parses JSON numbers as doubles must not name such an epoch: it may be refused for ever, or name the next one. [The API](../../docs/reference/glossary.md) says so.
 Quoting large numbers would break the clients that read them rightly, and a smaller bump would not pass a dated takeover.
 
 ## Can the checker call a rightly filed record a survivor's?

@@ -1,6 +1,6 @@
 # Loose ends about moves and rival takeovers
 
-[The check of the promises](../../docs/promise-verdicts.md) saw three things after rival takeovers on true words, or a takeover that was lost with its disks.
+[The check of the promises](../../test/promises/verdicts.md) saw three things after rival takeovers on true words, or a takeover that was lost with its disks.
 The design allows that the loser's writes go to the ledger, and demands that the system says so. Two of the three follow from that. The third, a read without its mark, did not, and is [bug 111](../bugs/111-a-shard-that-had-missed-a-takeover-passed-for-confirmed.md).
 
 Both arguments begin alike. East acknowledges a write that does not cross the link, and stops. West takes over, on a true word. Then either East stays down, or West stops, East is told to take over, and wins.

@@ -54,7 +54,7 @@ Each now has a story in the checker's own tests that the wider rule passed.
 - Attempts with one key count as one write from the tenant's first epoch on. That was so only if the first epoch was 1.
 - The audit did not judge whether a log's reader was rightly told `lost`. It now presents every mark again at rest, and demands that answer if, and only if, the mark's write is gone. An offset alone may be refused only past the start of a listed loss.
 
-One rule was too narrow. An `incomplete` item that lacked some of its write's operations, or had them in another order, was taken for another write, though [the API](../../docs/api.md) allows it.
+One rule was too narrow. An `incomplete` item that lacked some of its write's operations, or had them in another order, was taken for another write, though [the API](../../docs/reference/api.md) allows it.
 It is now matched with its whole write. It may lack only deletes and puts that were replaced, only after its region lost its disks, and only a forced replay may make it.
 
 The audit knew nothing of items with `outcome_unknown`, and took them for stranded writes with a `seq` of 0. So it failed now and then, when the machine that `vouch disks` had gone on without came back with an unanswered write in its log.

@@ -3,7 +3,7 @@
 2027-01-08
 
 Commit `d77f83f0` was checked from its documents alone, with every node its own process. In 17 runs, clients recorded their calls through 125 faults.
-[The verdicts](../../docs/promise-verdicts.md) have the method, the counts and what was not checked. No write was silently lost.
+[The verdicts](../../test/promises/verdicts.md) have the method, the counts and what was not checked. No write was silently lost.
 
 ## What broke
 

@@ -58,4 +58,4 @@ cut off, and refused at once instead of passing the read on. A node that is real
 ## Not done
 
 A request's work on the loop after its start is still in no account, nor is the system call that sends an answer, which was a third of a node's time under the pings. The kernel's socket buffers are still outside the
-budget: large messages wait there by design, so to charge for them would close honest connections. The queue of reads for other nodes also keeps the place of a request that has expired; no attack has grown it. The main job was not timed again, and `BenchmarkHTTPGet` took 19 to 22 µs both before and after. [security.md](../../docs/security.md#not-defended) lists what is open.
+budget: large messages wait there by design, so to charge for them would close honest connections. The queue of reads for other nodes also keeps the place of a request that has expired; no attack has grown it. The main job was not timed again, and `BenchmarkHTTPGet` took 19 to 22 µs both before and after. [security.md](../../docs/operations/security.md#not-defended) lists what is open.

@@ -2,7 +2,7 @@
 //
 // It was written from the documents alone, speaks plain HTTP and gRPC, and imports nothing of the project but
 // the generated messages, so that it cannot share a mistake with the server or with the project's other checker.
-// It trusts one clock: its own machine's. See docs/testing.md.
+// It trusts one clock: its own machine's. See docs/development/testing.md.
 //
 //	audit load   CLUSTER.JSON RECORD [RATE]   send load until interrupted, while someone makes faults
 //	audit finish CLUSTER.JSON RECORD          with the faults undone, read all that both regions hold

@@ -57,7 +57,7 @@ func TestTheExamplesRun(t *testing.T) {
 		"order-1 {'crates': 13}": runCode(t, "python", "readme.py", here.Replace(python[0]), "venv/bin/python"),
 		"order-1 { crates: 13 }": runCode(t, "typescript", "readme.js", here.Replace(typescript[0]), "node"),
 		"pass 1":                 runCode(t, "typescript", "readme-test.js", typescript[1], "node"),
-		"1 passed":               runCode(t, "python", "page_test.py", blocks(t, "docs/clients.md", "python")[1], "venv/bin/pytest"),
+		"1 passed":               runCode(t, "python", "page_test.py", blocks(t, "docs/guides/clients.md", "python")[1], "venv/bin/pytest"),
 	} {
 		if !strings.Contains(got, want) {
 			t.Errorf("an example prints %q, without %q", got, want)

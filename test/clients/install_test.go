@@ -44,7 +44,7 @@ func install() error {
 	return each.Wait()
 }
 
-// installGo does as docs/api.md says. The sums are copied, so that no server is asked for them.
+// installGo does as docs/reference/api.md says. The sums are copied, so that no server is asked for them.
 func installGo() error {
 	dir := filepath.Join(outside, "go")
 	if err := os.CopyFS(dir, os.DirFS("driver")); err != nil {

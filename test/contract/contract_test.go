@@ -1,4 +1,4 @@
-// Package contract checks a cluster of real processes against docs/api.md, through plain HTTP.
+// Package contract checks a cluster of real processes against docs/reference/api.md, through plain HTTP.
 // What needs a region to fail is in test/faults.
 package contract
 

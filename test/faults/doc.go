@@ -5,5 +5,5 @@
 // to P6. On top of that each test has expectations of its own.
 //
 // The tests know only the public interface. They wait for conditions, and sleep only to show that
-// something does not happen. docs/testing.md says how to look into a failure.
+// something does not happen. docs/development/testing.md says how to look into a failure.
 package faults

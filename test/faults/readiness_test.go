@@ -16,7 +16,7 @@ func (r *run) showsOrRefuses(node string, write *pb.CommitResponse) {
 	}
 }
 
-// It follows docs/deploy.md, and begins with a node that has fallen behind without restarting.
+// It follows docs/operations/deploy.md, and begins with a node that has fallen behind without restarting.
 func TestARollingRestart(t *testing.T) {
 	r := start(t, local.Options{Partitionable: true})
 	r.write(east, eastShop)

@@ -8,7 +8,7 @@ import (
 )
 
 const (
-	// cutNoticedWithin is docs/admin-api.md's bound on how long link.up stays true after a cut.
+	// cutNoticedWithin is docs/reference/admin-api.md's bound on how long link.up stays true after a cut.
 	cutNoticedWithin = 2 * time.Second
 	// recoveryTime is how long after another fault a cut is not held to P4's promise of service.
 	recoveryTime = 30 * time.Second

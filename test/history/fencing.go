@@ -81,7 +81,7 @@ func (t *tenant) leaptOnAFalseWord(w *write, epoch uint64, by time.Duration) boo
 	return slices.ContainsFunc(t.faults, loses) && slices.ContainsFunc(t.checker.calls, leaps)
 }
 
-// epochOfDate returns the least that a recovery of that date gives, as docs/ownership.md has it, or zero for no date.
+// epochOfDate returns the least that a recovery of that date gives, as docs/development/ownership.md has it, or zero for no date.
 func epochOfDate(unixMs int64) uint64 {
 	const first, step, period = 1e13, 5e7, 5 * time.Second
 	age := time.UnixMilli(unixMs).Sub(time.Date(2025, time.January, 1, 0, 0, 0, 0, time.UTC))

@@ -10,7 +10,7 @@ import (
 // Rule is one checkable consequence of a promise. Its name starts with the promise.
 type Rule string
 
-// The rules. docs/testing.md says which promise each one comes from.
+// The rules. docs/development/testing.md says which promise each one comes from.
 const (
 	ruleSaved       Rule = "P1 an acknowledged write survives or is in the ledger"
 	ruleBoth        Rule = "P1 a write that both regions had is never stranded"

@@ -1,4 +1,4 @@
-// Package knownissue marks the tests that show a bug which is still open. The README lists those bugs under "Known issues".
+// Package knownissue marks the tests that show a bug which is still open. docs/reference/known-issues.md lists those bugs.
 package knownissue
 
 import (
@@ -34,14 +34,14 @@ func Expect(t *testing.T, bug int, complaint string) {
 	case err == nil && strings.Contains(string(output), "--- SKIP: "+t.Name()+" "):
 		t.Skipf("the test of bug %d does not run on this machine:\n%s", bug, output)
 	case err == nil:
-		t.Fatalf("the test of bug %d passes. If the bug is fixed, remove this mark and its line in the README's known issues", bug)
+		t.Fatalf("the test of bug %d passes. If the bug is fixed, remove this mark and its line in docs/reference/known-issues.md", bug)
 	case !regexp.MustCompile(complaint).Match(output):
 		t.Fatalf("the test of bug %d fails, but does not say %q:\n%s", bug, complaint, output)
 	}
 	t.Skipf("ran, and failed as expected: bug %d is a known issue", bug)
 }
 
-// Stands is Expect for a run that no rule can tell from a correct one. docs/promises.md lists it as an exception, and the
+// Stands is Expect for a run that no rule can tell from a correct one. docs/reference/promises.md lists it as an exception, and the
 // test shows that the exception is still needed.
 func Stands(t *testing.T, bug int, complaint string) {
 	t.Helper()

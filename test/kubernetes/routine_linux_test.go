@@ -87,7 +87,7 @@ func (c *cluster) checkKeys(p *pod) {
 	})
 }
 
-// deploy follows docs/kubernetes.md.
+// deploy follows docs/operations/kubernetes.md.
 func deploy(t *testing.T) *cluster {
 	var objects []object
 	for _, site := range []string{"east", "west", "witness"} {

@@ -9,7 +9,7 @@ import (
 	"testing"
 )
 
-var listedBug = regexp.MustCompile(`\]\((?:\.\./)?journal/bugs/0?(\d+)-`)
+var listedBug = regexp.MustCompile(`\]\((?:\.\./)*journal/bugs/0?(\d+)-`)
 
 func capturedIn(text string, pattern *regexp.Regexp) (captured []string) {
 	for _, match := range pattern.FindAllStringSubmatch(text, -1) {
@@ -41,11 +41,9 @@ func expectListed(t *testing.T, function, text string) {
 }
 
 func TestTheKnownIssuesAreTheTestsThatAreExpectedToFail(t *testing.T) {
-	_, section, _ := strings.Cut(read(t, "README.md"), "\n## Known issues\n")
-	section, _, _ = strings.Cut(section, "\n## ")
-	expectListed(t, "Expect", section)
+	expectListed(t, "Expect", read(t, "docs/reference/known-issues.md"))
 }
 
 func TestThePromisesExceptEachRunThatStands(t *testing.T) {
-	expectListed(t, "Stands", read(t, "docs/promises.md"))
+	expectListed(t, "Stands", read(t, "docs/reference/promises.md"))
 }

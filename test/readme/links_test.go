@@ -44,7 +44,7 @@ func anchors(text string) (names []string) {
 }
 
 func TestLinksLeadSomewhere(t *testing.T) {
-	for _, document := range documents("*.md", "docs/*.md", "docs/*/*.md", "journal/*.md", "journal/*/*.md", "model/*.md", "benchmarks/*.md", "test/*.md", "sdk/*/README.md") {
+	for _, document := range documents("*.md", "docs/*.md", "docs/*/*.md", "journal/*.md", "journal/*/*.md", "model/*.md", "benchmarks/*.md", "test/*.md", "test/promises/*.md", "sdk/*/README.md") {
 		for _, match := range link.FindAllStringSubmatch(read(t, document), -1) {
 			target, anchor := document, match[2]
 			if match[1] != "" {

@@ -8,7 +8,7 @@ import (
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
-// upsets is what a story has done that may call for an operator, by the table in docs/recovery.md.
+// upsets is what a story has done that may call for an operator, by the table in docs/operations/recovery.md.
 type upsets struct {
 	// restarted has the names of the nodes that have started again, and unproved those that did so without the proof of
 	// their disks.

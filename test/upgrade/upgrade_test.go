@@ -69,7 +69,7 @@ type cluster struct {
 
 func (c *cluster) install(b binary) { c.installed.Install(c.t, b.path) }
 
-// roll restarts processes on a binary, one at a time, as docs/deploy.md says to.
+// roll restarts processes on a binary, one at a time, as docs/operations/deploy.md says to.
 func (c *cluster) roll(l *load, b binary, names ...string) {
 	c.t.Helper()
 	c.install(b)

@@ -1,4 +1,4 @@
-# Install the chart once at each site, with the same values but for `site`. See docs/kubernetes.md.
+# Install the chart once at each site, with the same values but for `site`. See docs/operations/kubernetes.md.
 
 # east, west or witness.
 site: ""

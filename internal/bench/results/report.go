@@ -8,7 +8,7 @@ import (
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
-// Report is a run in figures. docs/benchmark.md defines them.
+// Report is a run in figures. docs/development/benchmark.md defines them.
 type Report struct {
 	Workload string `json:"workload"`
 	Tenants  int    `json:"tenants"`

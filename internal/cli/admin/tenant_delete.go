@@ -13,7 +13,7 @@ func tenantDeleteCommand() *cobra.Command {
 		Long: `It waits until neither region has the tenant, and so for a region that is away. The name can then be
 used again, and the old tenant's tokens and credentials do not work for the new one. Once no node's files hold the
 documents, "homeport operations" says purged. That takes up to an hour, or until a member that is down returns. Backups
-keep the documents. docs/admin-api.md lists what else purged does not cover.`,
+keep the documents. docs/reference/admin-api.md lists what else purged does not cover.`,
 		Example:           "  homeport tenant delete acme",
 		Args:              cobra.ExactArgs(1),
 		ValidArgsFunction: session.CompleteTenant,

@@ -41,7 +41,7 @@ func BenchCommand() *cobra.Command {
 		Long: `Bench loads whatever of a workload's data is missing, runs its phases open-loop, and then reads
 back everything that it wrote. It exits non-zero if an answer was wrong, a write was lost, the
 regions ended up different, or there was an alarm that no fault of the run explains.
-docs/benchmark.md describes the workloads and the figures.`,
+docs/development/benchmark.md describes the workloads and the figures.`,
 		Example: `  homeport bench --cluster .homeport/cluster.json --workload benchmarks/workloads/peak.json --scale 0.1
 
   # On each of four machines, with i from 0 to 3 and one time T for all:

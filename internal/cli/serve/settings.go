@@ -34,7 +34,7 @@ func processFlags(command *cobra.Command, c *node.Common, defaultName string) {
 	flags.StringVar(&c.Bind, "bind", "", "the host to listen on, such as 0.0.0.0, if not that of each address")
 	// TLS keeps strangers from reading traffic or passing for a peer. Off, since it needs your own keys. Set it for
 	// anything beyond loopback. Its cost was not measured apart. See journal/decisions/transport.md and
-	// docs/security.md.
+	// docs/operations/security.md.
 	flags.StringVar(&c.Certs, "certs", "", "this process's folder from homeport certs; turns on TLS")
 	// This lets a load balancer terminate the clients' TLS. Off, since tokens and documents then reach the node in
 	// plain text. Turn it on only behind one, with --insecure. Gain not measured; no journal entry.

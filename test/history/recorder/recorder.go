@@ -1,6 +1,6 @@
 // Package recorder loads a running cluster over plain HTTP and records a history of it.
 //
-// It is written from the HTTP contract, docs/api.md, and does not use the Go client. Every request
+// It is written from the HTTP contract, docs/reference/api.md, and does not use the Go client. Every request
 // that it sends is one attempt and one call in the history; nothing is retried out of sight.
 package recorder
 

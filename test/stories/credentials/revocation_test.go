@@ -68,7 +68,7 @@ func TestARevocationIsNotUndoneInSilenceByLostDisks(t *testing.T) {
 }
 
 // A node that was removed from the region still runs, and still judges callers. It loses touch just as the directory changes leader.
-// docs/security.md: "none of its nodes honours the old secret, not even one that is frozen or cut off".
+// docs/operations/security.md: "none of its nodes honours the old secret, not even one that is frozen or cut off".
 func TestANodeThatIsNoMemberHonoursNoSecretOnceItsRevocationIsAcknowledged(t *testing.T) {
 	c := WithCredentials(t, 5)
 	removed := c.Nodes[East][4]

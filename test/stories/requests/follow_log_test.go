@@ -13,7 +13,7 @@ func readEastLog(after *uint64, mark string) *pb.Request {
 	return &pb.Request{Body: &pb.Request_ReadLog{ReadLog: &pb.ReadLogRequest{Origin: East, After: after, Mark: mark}}}
 }
 
-// docs/change-feed.md: an entry "stays for --log-retention once both regions have it".
+// docs/guides/change-feed.md: an entry "stays for --log-retention once both regions have it".
 func TestRetentionCountsFromDelivery(t *testing.T) {
 	t.Parallel()
 	for name, cut := range map[string]time.Duration{"control, a short cut": time.Second, "a cut of six minutes": 6 * time.Minute} {
@@ -33,7 +33,7 @@ func TestRetentionCountsFromDelivery(t *testing.T) {
 	}
 }
 
-// docs/change-feed.md: "To follow a log, send the last page's mark". An empty page that was asked for with `after` has none.
+// docs/guides/change-feed.md: "To follow a log, send the last page's mark". An empty page that was asked for with `after` has none.
 func TestAnEmptyPageOfALogHasAMark(t *testing.T) {
 	c := NewCluster(t, WithOneLog)
 	c.Create("acme", East)

@@ -49,7 +49,7 @@ func TestAnOlderUseOfAKeySupersedesNoStrandedWrite(t *testing.T) {
 	}
 }
 
-// docs/api.md: "If the first write was stranded and has not been replayed, the repeat is a new write".
+// docs/reference/api.md: "If the first write was stranded and has not been replayed, the repeat is a new write".
 func TestARetryThatMeetsAnOlderUseOfItsKeyLosesNothing(t *testing.T) {
 	c, saved := strandUnderAnExpiredKey(t, Put("acme", "a", "1", "hourly-job"))
 	c.Eventually("west says that the write is stranded", func() bool {
@@ -147,7 +147,7 @@ func TestARegionThatIsCutOffFromTheOwnerAnswersNoRetryFromAnOlderUseOfItsKey(t *
 	Equal(c, "the ledger", c.Outline(), "superseded")
 }
 
-// docs/api.md: "If the first write was stranded and has not been replayed, the repeat is a new write". West cannot yet know that East used the key again.
+// docs/reference/api.md: "If the first write was stranded and has not been replayed, the repeat is a new write". West cannot yet know that East used the key again.
 func TestARetryBeforeTheRejoinIsNotAnsweredFromAnOlderUseOfItsKey(t *testing.T) {
 	c, _ := strandUnderAnExpiredKey(t, Put("acme", "a", "1", "hourly-job"))
 	retry := c.Must(West, Put("acme", "a", "1", "hourly-job")).GetCommit()

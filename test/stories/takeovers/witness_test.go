@@ -51,7 +51,7 @@ func TestAVoteDoesNotOutlastTheReinstatementThatEndedItsTakeover(t *testing.T) {
 	}
 }
 
-// Both regions start again from nothing, as in "To rebuild a cluster" in docs/operating.md, or from copies of their disks.
+// Both regions start again from nothing, as in "To rebuild a cluster" in docs/operations/operating.md, or from copies of their disks.
 // The witness, which "holds no data", has kept running. It remembers a takeover that no shard has been through.
 func TestBothRegionsWriteThoughOnlyTheWitnessRemembersATakeover(t *testing.T) {
 	for _, disks := range []string{"empty disks", "old disks"} {

@@ -1,4 +1,4 @@
-// Package rest is the HTTP interface of docs/api.md. It turns each HTTP request into a pb.Request, and
+// Package rest is the HTTP interface of docs/reference/api.md. It turns each HTTP request into a pb.Request, and
 // the pb.Response into JSON.
 //
 // A route is described once, in a file routes_*.go, and is both served and documented from that.
