@@ -22,6 +22,7 @@ type node struct {
 	region  *region
 	address string
 	wake    chan struct{} // there is something to send
+	alarm   *time.Timer   // the queue may be due
 
 	// For choosing a node without a lock.
 	owed      atomic.Int32 // calls that are queued or sent
@@ -41,26 +42,30 @@ type node struct {
 
 	unsweptTicks int // since its calls were last looked at; only sweep uses it
 
-	mu        sync.Mutex
-	queue     []*call
-	due       time.Duration // when the queue leaves
-	writing   bool          // the queue has a write in it
-	releases  uint32        // the crowd's, when the queue began
-	writes    timetable
-	sent      map[uint64]*call
-	bytes     int
-	idleTicks int // for which it has owed answers, since it last judged a write
-	lastID    uint64
-	ping      bool
-	clock     nodeClock
-	heralded  bool               // the last frame was the herald of the next
-	hangUp    context.CancelFunc // ends the current connection
-	stop      func()             // ends all connecting and waits for that; nil until it starts
-	retired   bool
+	mu         sync.Mutex
+	queue      []*call
+	due        time.Duration // when the queue leaves
+	table      *timetable    // in which it has its place, if any
+	gap        time.Duration // of that
+	unanswered bool          // nothing has come since the last batch left
+	releases   uint32        // the crowd's, when the queue began
+	writes     timetable
+	sent       map[uint64]*call
+	bytes      int
+	idleTicks  int // for which it has owed answers, since it last judged a write
+	lastID     uint64
+	ping       bool
+	clock      nodeClock
+	heralded   bool               // the last frame was the herald of the next
+	hangUp     context.CancelFunc // ends the current connection
+	stop       func()             // ends all connecting and waits for that; nil until it starts
+	retired    bool
 }
 
 func newNode(r *region, address string) *node {
-	return &node{region: r, address: address, wake: make(chan struct{}, 1), sent: map[uint64]*call{}}
+	return &node{
+		region: r, address: address, wake: make(chan struct{}, 1), alarm: time.NewTimer(never), sent: map[uint64]*call{},
+	}
 }
 
 func (n *node) enqueue(k *call) {
@@ -116,6 +121,7 @@ func (n *node) heard(batch *pb.ResponseBatch, responses ...[]byte) {
 		n.signal()
 	}
 	n.clock.observe(batch.Clock)
+	n.noteAnswer(n.clock.readAt)
 	for i, response := range responses {
 		id := idOf(response)
 		if k := n.sent[id]; k != nil {

@@ -131,8 +131,8 @@ func TestAnAmpleBatchDoesNotWaitForItsTime(t *testing.T) {
 	for range ampleRequests - 1 {
 		n.queue = append(n.queue, &call{})
 	}
-	frame, wait := n.nextBatch(nil)
-	if frame != nil || wait <= 0 {
+	frame := n.nextBatch(nil)
+	if frame != nil {
 		t.Fatalf("%d reads did not wait for others", ampleRequests-1)
 	}
 	last := &call{tenant: "acme"}
@@ -144,12 +144,12 @@ func TestAnAmpleBatchDoesNotWaitForItsTime(t *testing.T) {
 	}
 	n.due = clock() + time.Hour
 	n.askedGaps.reads.Store(int64(2 * wideGap))
-	frame, _ = n.nextBatch(nil)
+	frame = n.nextBatch(nil)
 	if frame != nil {
 		t.Fatal("it left early for a node that had asked for a wide gap")
 	}
 	n.askedGaps.reads.Store(0)
-	frame, _ = n.nextBatch(nil)
+	frame = n.nextBatch(nil)
 	if frame == nil || len(n.queue) > 0 {
 		t.Errorf("%d of %d reads still wait", len(n.queue), ampleRequests)
 	}

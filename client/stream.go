@@ -119,17 +119,16 @@ func (n *node) receive(c *connection) error {
 
 // send writes each batch when it is due, until the stream fails.
 func (n *node) send(ctx context.Context, c *connection) {
-	timer := time.NewTimer(0)
+	n.signal()
 	var spare []byte
 	for {
 		select {
 		case <-ctx.Done():
 			return
 		case <-n.wake:
-		case <-timer.C:
+		case <-n.alarm.C:
 		}
-		frame, wait := n.nextBatch(spare)
-		for ; frame != nil; frame, wait = n.nextBatch(spare) {
+		for frame := n.nextBatch(spare); frame != nil; frame = n.nextBatch(spare) {
 			if c.send(frame) != nil {
 				return
 			}
@@ -137,28 +136,26 @@ func (n *node) send(ctx context.Context, c *connection) {
 				spare = frame
 			}
 		}
-		if wait > 0 {
-			timer.Reset(wait)
-		}
 	}
 }
 
 // nextBatch moves calls from the queue to the sent and encodes them as a RequestBatch, behind room for a header.
-// The batch is empty for a ping. The frame is nil if there is nothing to send, or nothing until after the wait.
-func (n *node) nextBatch(spare []byte) (frame []byte, wait time.Duration) {
+// The batch is empty for a ping. The frame is nil if there is nothing to send, or nothing until the alarm rings.
+func (n *node) nextBatch(spare []byte) []byte {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	if n.ping {
 		n.ping = false
-		return make([]byte, frames.HeaderBytes), 0
+		return make([]byte, frames.HeaderBytes)
 	}
 	if len(n.queue) == 0 {
-		return nil, 0
+		return nil
 	}
 	wall := time.Now()
 	now := wall.Sub(programStart)
-	if wait = n.wait(now); wait > 0 {
-		return nil, wait
+	if wait := n.wait(now); wait > 0 {
+		n.alarm.Reset(wait)
+		return nil
 	}
 	count, size := 0, 0
 	for count < min(len(n.queue), batchRequests) && size < batchBytes {
@@ -166,17 +163,17 @@ func (n *node) nextBatch(spare []byte) (frame []byte, wait time.Duration) {
 		count++
 	}
 	if n.clock.asked {
-		return nil, 0
+		return nil
 	}
 	if n.clock.asked = n.clock.staleFor(n.queue[:count], now, wall); n.clock.asked {
-		return make([]byte, frames.HeaderBytes), 0
+		return make([]byte, frames.HeaderBytes)
 	}
 	if n.heralded = size > frames.SmallBytes && n.queue[0].token != "" && !n.heralded; n.heralded {
-		return herald(n.queue[0].token), 0
+		return herald(n.queue[0].token)
 	}
 	// Otherwise reads would wait for the lock while this batch is encoded, and so begin the next at this node again.
 	n.boarding.Store(false)
-	frame = slices.Grow(spare[:0], frames.HeaderBytes+size)[:frames.HeaderBytes]
+	frame := slices.Grow(spare[:0], frames.HeaderBytes+size)[:frames.HeaderBytes]
 	for _, k := range n.queue[:count] {
 		n.lastID++
 		n.sent[n.lastID] = k
@@ -196,10 +193,11 @@ func (n *node) nextBatch(spare []byte) (frame []byte, wait time.Duration) {
 		}
 		frame = appendRequest(frame, k.encoded, n.lastID, k.deadline.Sub(wall), expiry, onlyIn)
 	}
+	n.noteDeparture(now)
 	n.region.crowd.depart(n.queue[:count]...)
 	n.queue = slices.Delete(n.queue, 0, count)
 	n.boarding.Store(len(n.queue) > 0)
-	return frame, 0
+	return frame
 }
 
 const (

@@ -9,6 +9,10 @@ import (
 // between them is the node's to choose, since only it knows how many clients it has and how many cores are to spare.
 // A write can only go to the leader. A read can go to any replica, so it boards whichever batch is about to leave for
 // one of them, and the replicas share one timetable.
+//
+// A batch that follows an answer carries TCP's acknowledgement of that, and is acknowledged by the next answer. One
+// that follows another batch makes the node's kernel send a packet of its own. So it takes two places in the timetable,
+// and a leader that answers once a round is sent about one batch a round. See journal/decisions/one-packet-for-one.md.
 const (
 	// So many batches may leave ahead of time, so that a client that is seldom busy never waits.
 	spareBatches = 8
@@ -41,27 +45,71 @@ func (t *timetable) book(now, gap time.Duration) time.Duration {
 
 // schedule sees that the queue leaves in time for the call that has just joined it. The lock is held.
 func (n *node) schedule(k *call) {
-	first, was := len(n.queue) == 1, n.due
+	first, was := len(n.queue) == 1, n.leavesAt()
 	if first {
-		n.due, n.writing, n.releases = never, false, n.region.crowd.releases.Load()
+		n.due, n.table, n.releases = never, nil, n.region.crowd.releases.Load()
 		n.boarding.Store(true)
 	}
+	now := k.started.Sub(programStart)
 	switch allAboard := n.region.crowd.join(k); {
 	case allAboard || !k.inCrowd():
 		n.due = 0
 		if allAboard {
 			n.region.releaseOthers(n)
 		}
-	case k.traits.writes && !n.writing:
-		n.due, n.writing = min(n.due, n.writes.book(clock(), time.Duration(n.askedGaps.writes.Load()))), true
-	case first:
-		replicas, _ := n.region.routes.Load().replicas(k.tenant)
-		n.due = n.firstOf(replicas).reads.book(clock(), time.Duration(n.askedGaps.reads.Load()))
+	case first || k.traits.writes && n.table != &n.writes:
+		now = clock()
+		n.table, n.gap = n.timetableFor(k)
+		n.due = min(n.due, n.table.book(now, n.gap))
 	}
-	// The sender's timer may be a millisecond late in a process that has idle threads, which is several short gaps.
-	if first || n.due < was || len(n.queue) == n.ample() || k.started.Sub(programStart) >= n.due {
+	// The alarm may be a millisecond late in a process that has idle threads, which is several short gaps.
+	switch leaves := n.leavesAt(); {
+	case now >= leaves || len(n.queue) == n.ample():
 		n.signal()
+	case first || leaves < was:
+		n.alarm.Reset(leaves - now)
 	}
+}
+
+// timetableFor returns the one that a call goes by, and its gap. A read that is sent to the leader for its token
+// travels with the writes.
+func (n *node) timetableFor(k *call) (*timetable, time.Duration) {
+	replicas, _ := n.region.routes.Load().replicas(k.tenant)
+	if k.traits.writes || k.hasToken && len(replicas) > 1 && replicas[0] == n {
+		return &n.writes, time.Duration(n.askedGaps.writes.Load())
+	}
+	return &n.firstOf(replicas).reads, time.Duration(n.askedGaps.reads.Load())
+}
+
+// leavesAt returns when the queue leaves unless it is ample, or the node answers first. The lock is held.
+func (n *node) leavesAt() time.Duration {
+	if n.unanswered && n.due != 0 {
+		return n.due + n.gap
+	}
+	return n.due
+}
+
+// noteAnswer lets the queue leave on the heels of a packet from the node, if it is nearly due. The lock is held.
+func (n *node) noteAnswer(now time.Duration) {
+	waited := n.unanswered
+	n.unanswered = false
+	switch {
+	case len(n.queue) == 0:
+	case now >= n.due-n.gap/2:
+		n.due = 0
+		n.signal()
+	case waited:
+		n.alarm.Reset(n.due - now)
+	}
+}
+
+// noteDeparture follows each batch. The lock is held.
+func (n *node) noteDeparture(now time.Duration) {
+	if n.unanswered && n.table != nil {
+		n.table.book(now, n.gap)
+	}
+	n.unanswered = true
+	n.alarm.Stop()
 }
 
 const never = time.Duration(1<<63 - 1)
@@ -71,7 +119,7 @@ func (n *node) wait(now time.Duration) time.Duration {
 	if len(n.queue) >= n.ample() || n.releases != n.region.crowd.releases.Load() {
 		return 0
 	}
-	return n.due - now
+	return n.leavesAt() - now
 }
 
 // ample returns how many requests make a batch leave early.

@@ -40,8 +40,7 @@ func newSlowRegion(t *testing.T) slowRegion {
 // leaves adds a read to a node's queue, and reports whether the queue then leaves.
 func leaves(n *node) bool {
 	n.enqueue(&call{cluster: n.region.cluster, region: n.region, tenant: "acme", done: func(Result) {}})
-	frame, _ := n.nextBatch(nil)
-	return frame != nil
+	return n.nextBatch(nil) != nil
 }
 
 func (r slowRegion) answerAll() {
@@ -67,7 +66,7 @@ func TestAPoolOfWorkersWaitsOnlyForItsOwnCalls(t *testing.T) {
 	if r.answerAll(); leaves(r.b) || !leaves(r.a) {
 		t.Fatal("two workers wait at two nodes, or the first did not wait for the second")
 	}
-	if frame, _ := r.b.nextBatch(nil); frame == nil {
+	if r.b.nextBatch(nil) == nil {
 		t.Fatal("the batch for the other node stays")
 	}
 	r.answerAll()
@@ -87,5 +86,41 @@ func TestAReadThatIsAloneWaitsIfOthersHaveLatelyOverlapped(t *testing.T) {
 	r.a.withdraw(func(*call, bool) bool { return true })
 	if leaves(r.a) {
 		t.Error("it left at once, as each read of a fleet of quiet clients then would")
+	}
+}
+
+func TestABatchThatFollowsAnotherWaitsForAnAnswerOrForASecondGap(t *testing.T) {
+	n := newSlowRegion(t).a
+	n.reads.next.Store(0)
+	n.region.crowd.largest.Store(1000)
+	batches := 0
+	for leaves(n) {
+		batches++
+	}
+	if batches != spareBatches/2+1 {
+		t.Errorf("%d batches left at once, with no answer between them", batches)
+	}
+	if wait := n.wait(clock()); wait <= time.Hour {
+		t.Errorf("the next waits for only %v", wait)
+	}
+	n.noteAnswer(n.due - time.Hour)
+	if wait := n.wait(clock()); wait <= 0 || wait > time.Hour {
+		t.Errorf("after an early answer it waits for %v", wait)
+	}
+	n.noteAnswer(n.due - time.Hour/2)
+	if n.nextBatch(nil) == nil {
+		t.Error("it did not leave on the heels of an answer")
+	}
+}
+
+func TestAReadThatGoesToTheLeaderForItsTokenTravelsWithTheWrites(t *testing.T) {
+	r := newSlowRegion(t)
+	r.a.region.routes.Store(&routes{shards: [][]*node{{r.b, r.a}}})
+	read := &call{tenant: "acme", hasToken: true}
+	if table, _ := r.b.timetableFor(read); table != &r.b.writes {
+		t.Error("it takes a place from the followers' reads")
+	}
+	if table, _ := r.a.timetableFor(read); table != &r.a.reads {
+		t.Error("at a follower it does not go with the reads")
 	}
 }

@@ -44,9 +44,8 @@ type exchange struct {
 	unfrozenPeriod *conn.UnfrozenPeriod // in which it began
 	mailbox        *mailbox
 
-	wake  chan struct{} // the queue has something
-	flush chan struct{} // send it without waiting for the gap
-	room  chan struct{} // some answers have left
+	wake chan struct{} // the queue is due
+	room chan struct{} // some answers have left
 
 	// These belong to the goroutine that receives.
 	readBatches, writeBatches periodCount
@@ -70,14 +69,16 @@ type exchange struct {
 	open         int // requests whose answers have not been sent
 	openChanges  int // those of them that were admitted, and may change something
 	ofAdmin      bool
-	working      int // batches whose first reads have yet to be made
-	lastSent     machine.Instant
+	working      int  // batches whose first reads have yet to be made
 	attended     bool // the goroutine that receives is about to send what is queued; only it changes this
 	roundEnding  bool // the backend is about to call endRound
 	pinged       bool // a ping waits for its turn
 	ponged       bool // a ping awaits its answer
 	closing      bool // end once nothing is open
 	ended        bool
+	// leaving and leavingChanges are the parts of open and openChanges that are being sent.
+	leaving, leavingChanges int
+	departures
 }
 
 // exchange serves a stream until it ends. Its caller must then end the wire, which unblocks the calls on that.
@@ -87,10 +88,12 @@ func (s *Server) exchange(ctx context.Context, wire wire, from *conn.Connection,
 	}
 	s.meter.streams.Inc()
 	defer s.meter.streams.Dec()
-	e := &exchange{server: s, wire: wire, from: from, turn: turn, wake: make(chan struct{}, 1), flush: make(chan struct{}, 1), room: make(chan struct{}, 1)}
+	e := &exchange{server: s, wire: wire, from: from, turn: turn, wake: make(chan struct{}, 1), room: make(chan struct{}, 1)}
 	e.ctx, e.end = context.WithCancelCause(ctx)
 	e.stuck = time.AfterFunc(limits.TransferTime, func() { e.end(errUnread) })
 	e.stuck.Stop()
+	e.alarm = time.NewTimer(sendGap)
+	e.alarm.Stop()
 	e.unfrozenPeriod, e.mailbox = s.thaw.Period(), &mailbox{}
 	e.mailbox.exchange.Store(e)
 	defer e.mailbox.exchange.Store(nil)
@@ -227,7 +230,6 @@ func (e *exchange) ping() {
 		e.mu.Lock()
 		e.pinged, e.ponged = false, true
 		e.mu.Unlock()
-		signal(e.flush)
 		signal(e.wake)
 	}()
 }
@@ -243,6 +245,7 @@ type message struct {
 // admit admits all the requests of a message but those that may be answered at once.
 func (e *exchange) admit(holder *pb.Credential, encoded [][]byte) (m message) {
 	e.mu.Lock()
+	e.asked, e.overlapping = true, e.open > e.leaving
 	e.open += len(encoded)
 	e.working++ // so that the refusals leave together
 	e.mu.Unlock()

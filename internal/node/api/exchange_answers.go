@@ -10,12 +10,7 @@ import (
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
-// When answers leave a stream. Those that a batch has at once, such as local reads, leave together as soon as it
-// is done: one packet in, one packet out. Those to the writes of one round of Raft leave together when the last has
-// been given. The rest, such as reads that waited for a token, ride with the next such packet, or leave when sendGap
-// has passed since the last.
 const (
-	sendGap = time.Millisecond
 	// A message takes no further answer once it has this much, well under gRPC's usual limit.
 	messageBytes = 1 << 20
 	// The goroutine that receives sends a message itself if it has less than this.
@@ -52,20 +47,24 @@ func (e *exchange) enqueue(a answer) {
 	}
 	(*queue)[len(*queue)-1].add(a)
 	e.queued++
+	if e.queued == 1 {
+		e.queuedAt = e.server.now()
+	}
 	switch {
 	case e.attended || e.roundEnding:
 	case a.toWrite || e.server.config.Upstream != nil: // A gateway's answers come in rounds too, one for each packet from a node.
 		e.roundEnding = true
 		e.server.config.Backend.Soon(e.mailbox.endRound)
-	case e.queued == 1:
-		signal(e.wake)
+	default:
+		e.plan()
 	}
 }
 
 // newParcel begins a message with the node's advice to its clients.
 func (e *exchange) newParcel() *parcel {
 	s := e.server
-	p := newParcel(e.from).advise(s.readers.asked(), s.writers.asked(), s.config.Backend.Behind())
+	e.readGap, e.writeGap = s.readers.asked(), s.writers.asked()
+	p := newParcel(e.from).advise(e.readGap, e.writeGap, s.config.Backend.Behind())
 	if s.writers.fillMachine(s.now()) {
 		p.addNumber(busyField, 1)
 	}
@@ -81,14 +80,6 @@ func (e *exchange) endRound() {
 	defer e.mu.Unlock()
 	e.roundEnding = false
 	e.hurry()
-}
-
-// hurry has the queue leave without waiting for the gap. The lock is held.
-func (e *exchange) hurry() {
-	if e.queued > 0 && !e.attended {
-		signal(e.flush)
-		signal(e.wake)
-	}
 }
 
 // A batch that keeps its stream from receiving for slowBatch has other goroutines read for slowFactor times as long.
@@ -216,7 +207,8 @@ func (e *exchange) endTurn() {
 	}
 	e.mu.Lock()
 	e.attended = false
-	light := len(e.small) == 1 && len(e.bulky) == 0 && len(e.small[0].encoded) < lightParcelBytes && e.sending.TryLock()
+	light := len(e.small) == 1 && len(e.bulky) == 0 && len(e.small[0].encoded) < lightParcelBytes &&
+		e.heldUntil() == 0 && e.sending.TryLock()
 	if !light {
 		e.hurry()
 	}
@@ -241,46 +233,10 @@ func (e *exchange) worked() {
 	e.hurry()
 }
 
-func (e *exchange) send() {
-	gap := time.NewTimer(sendGap)
-	for e.ctx.Err() == nil {
-		select {
-		case <-e.wake:
-		case <-e.ctx.Done():
-			return
-		}
-		if wait := e.timeout(); wait > 0 {
-			gap.Reset(wait)
-			select {
-			case <-gap.C:
-			case <-e.flush:
-				gap.Stop()
-			}
-		}
-		e.sending.Lock()
-		e.sendAndUnlock()
-	}
-}
-
-// timeout returns how long to wait for more answers to join those in the queue.
-func (e *exchange) timeout() time.Duration {
-	e.mu.Lock()
-	defer e.mu.Unlock()
-	switch {
-	case len(e.flush) > 0 || e.ponged || e.open == e.queued || len(e.small) > 1 || len(e.bulky) > 0:
-		return 0
-	case e.working > 0:
-		return sendGap
-	}
-	return sendGap - e.server.now().Sub(e.lastSent)
-}
-
 // sendMessage sends the head of the queue. It returns an error once the stream has nothing more to do.
 func (e *exchange) sendMessage() error {
-	var answers, changes int
 	if p := e.take(); p != nil {
-		changes = p.changes
-		answers = p.handOver().answers
+		p.handOver()
 		// A credential revoked while its requests waited gets no answers to them.
 		if _, refusal, mustEnd := e.caller(); mustEnd {
 			p.Put(nil)
@@ -295,8 +251,9 @@ func (e *exchange) sendMessage() error {
 	}
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	e.open, e.lastSent = e.open-answers, e.server.now()
-	e.openChanges -= changes
+	e.open -= e.leaving
+	e.openChanges -= e.leavingChanges
+	e.leaving, e.leavingChanges = 0, 0
 	signal(e.room)
 	switch {
 	case e.ended:
@@ -312,10 +269,7 @@ func (e *exchange) sendMessage() error {
 func (e *exchange) take() *parcel {
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	select {
-	case <-e.flush:
-	default:
-	}
+	e.depart()
 	ponged, queue := e.ponged, &e.small
 	if len(e.small) == 0 || e.bulkyNext && len(e.bulky) > 0 {
 		queue = &e.bulky
@@ -333,8 +287,8 @@ func (e *exchange) take() *parcel {
 		e.lastBytes = len(p.encoded)
 	}
 	*queue, e.queued = slices.Delete(*queue, 0, 1), e.queued-p.answers
+	e.leaving, e.leavingChanges = p.answers, p.changes
 	if e.queued > 0 {
-		signal(e.flush)
 		signal(e.wake)
 	}
 	return p
