@@ -32,6 +32,10 @@ type Call struct {
 	Expiry time.Time
 	// Token is the caller's bearer token, in the client of a gateway.
 	Token string
+	// RequestID names the call in the servers' logs and spans, and in its error. It may be zero.
+	RequestID pb.RequestID
+	// Traceparent is W3C's header, if the call is to be traced.
+	Traceparent string
 	// Gone, once it is closed, ends the call soon, and no further attempt is made.
 	Gone <-chan struct{}
 	// Lapsed is for the client of a gateway, and is asked before each attempt at a change. Once it is true, the call
@@ -62,6 +66,8 @@ type Result struct {
 	Unconfirmed bool
 	// AnsweredBy is set on a read that Region passed on to the other, or that a gateway sent there.
 	AnsweredBy pb.Region
+	// Timeline says where the time went, if the call was traced or retried.
+	Timeline *pb.Timeline
 }
 
 // call is a Call under way. At any moment it belongs to one node, one timer or one goroutine.
@@ -77,6 +83,7 @@ type call struct {
 	small     [192]byte   // has room for encoded, if the request is a usual read
 	poll      *pb.Request // the request, if it waits for a log's next entry
 	token     string
+	labels    labels
 	tenant    string
 	holder    string // of the moment that it reads at, if any
 	traits    traits
@@ -138,7 +145,7 @@ func (c *Client) Send(spec Call) {
 		lapsed: spec.Lapsed, checked: spec.via != 0,
 		isGet: request.GetGet() != nil, borrows: spec.Borrows && !request.Writes(),
 		started: now, deadline: now.Add(timeout), region: c.region(cmp.Or(spec.via, name)),
-		holder: request.Moment().Holder,
+		holder: request.Moment().Holder, labels: labels{id: spec.RequestID, traceparent: spec.Traceparent},
 	}
 	k.expiry = k.deadline
 	if !spec.Expiry.IsZero() && spec.Expiry.Before(k.deadline) {
@@ -188,6 +195,7 @@ func (k *call) encode(request *pb.Request) error {
 	if k.token != "" {
 		k.encoded = appendBearer(k.encoded, k.token)
 	}
+	k.appendLabels()
 	return err
 }
 
@@ -236,6 +244,7 @@ func (c *Client) do(ctx context.Context, spec Call) (Result, error) {
 	} else if spec.Request.Scans() { // it is retried no longer than the rest, but an attempt may take minutes
 		spec.Expiry, spec.Timeout = time.Now().Add(spec.Timeout), spec.Timeout+limits.DigestWait
 	}
+	spec.RequestID, spec.Traceparent = pb.NewRequestID(), traceparentOf(ctx)
 	ended := make(chan Result, 1)
 	spec.Gone, spec.Done = ctx.Done(), func(r Result) { ended <- r }
 	c.Send(spec)
@@ -254,6 +263,7 @@ func (c *Client) do(ctx context.Context, spec Call) (Result, error) {
 	case <-ctx.Done():
 		refusal := pb.Errorf(pb.Code_CODE_UNAVAILABLE, "no answer had come")
 		refusal.OutcomeUnknown = spec.Request.Writes()
+		refusal.RequestId = spec.RequestID.String()
 		return Result{}, fmt.Errorf("%w: %w", ctx.Err(), refusal)
 	}
 }

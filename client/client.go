@@ -35,6 +35,11 @@
 // A region without its lease may have been taken over, so its answers may be of any age. The client returns one only
 // if the other region gives no better. The answer, or the [pb.Error], then says Unconfirmed, and a list of items ends
 // with [ErrUnconfirmed].
+//
+// # Tracing
+//
+// If a call's context has an OpenTelemetry span that is sampled, the servers' spans are its children. An error's
+// RequestId finds the call in their logs.
 package client
 
 import (

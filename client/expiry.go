@@ -39,6 +39,7 @@ func (k *call) attemptTime(now time.Time) time.Duration {
 
 // end gives the caller the result, once no attempt that was given up could change anything.
 func (k *call) end(result Result) {
+	k.label(&result)
 	if k.straysUntil.IsZero() || k.once || k.over() || result.Err == nil && k.traits.appliedOnce {
 		k.done(result)
 		return

@@ -191,7 +191,7 @@ func (n *node) nextBatch(spare []byte) []byte {
 		if n.hello.Load().GetGateway() {
 			onlyIn = k.onlyIn
 		}
-		frame = appendRequest(frame, k.encoded, n.lastID, k.deadline.Sub(wall), expiry, onlyIn)
+		frame = appendRequest(frame, k.encodedFor(n.hello.Load()), n.lastID, k.deadline.Sub(wall), expiry, onlyIn)
 	}
 	n.noteDeparture(now)
 	n.region.crowd.depart(n.queue[:count]...)

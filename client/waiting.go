@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"slices"
 	"sync"
 	"time"
@@ -56,6 +57,7 @@ func (w *waitingRooms) park(k *call) {
 	if shards := len(k.region.routes.Load().shards); shards > 0 {
 		reason.shard = pb.ShardOf(k.tenant, shards)
 	}
+	k.labels.heldSince = cmp.Or(k.labels.heldSince, clock())
 	w.mu.Lock()
 	room := w.rooms[reason]
 	if room == nil {

@@ -65,9 +65,11 @@ func (u *upstream) Forward(
 			nodes = u.bulkNodes
 		}
 		onlyIn := request.OnlyIn
-		request.OnlyIn = 0
+		requestID, traceparent := pb.RequestID(request.RequestId), request.Traceparent
+		request.OnlyIn, request.RequestId, request.Traceparent = 0, 0, ""
 		nodes.Send(client.Call{
 			Request: request, Token: from.token, Prefer: onlyIn, Pinned: onlyIn != 0,
+			RequestID: requestID, Traceparent: traceparent,
 			Timeout: timeoutOf(request), Expiry: expiryOf(request), Gone: gone, Lapsed: frozen,
 			Done: func(result client.Result) {
 				response := u.responseOf(result)
@@ -124,6 +126,7 @@ func (u *upstream) responseOf(result client.Result) *pb.Response {
 		response = result.Err.Response()
 		response.Unconfirmed, response.AnsweredBy = result.Unconfirmed, result.AnsweredBy
 	}
+	response.Timeline = result.Timeline
 	if result.Attempts > 1 {
 		u.retries.Add(float64(result.Attempts - 1))
 	}

@@ -59,10 +59,11 @@ const (
 // How long a request may wait inside a region.
 const (
 	DefaultTokenWait = time.Second
-	LongestWait      = 30 * time.Second // for a token or a log entry
-	ReadWait         = 2 * time.Second  // for a read with no token
-	WriteWait        = 3 * time.Second  // to be proposed
-	OutcomeWait      = 5 * time.Second  // beyond that, for the outcome of a write that may have been
+	LongestWait      = 30 * time.Second       // for a token or a log entry
+	ReadWait         = 2 * time.Second        // for a read with no token
+	SlowRequest      = 500 * time.Millisecond // one that takes so long gets a line in the log
+	WriteWait        = 3 * time.Second        // to be proposed
+	OutcomeWait      = 5 * time.Second        // beyond that, for the outcome of a write that may have been
 	RemoteWriteWait  = 900 * time.Millisecond
 )
 

@@ -204,7 +204,9 @@ type Error struct {
 	// So many of the last of those have no etag, whatever their records have. The status of a unary call had no room.
 	EtagsOmitted uint32 `protobuf:"varint,941,opt,name=etags_omitted,json=etagsOmitted,proto3" json:"etags_omitted,omitempty"`
 	// The region that answered may have been taken over, so this may be of any age.
-	Unconfirmed   bool `protobuf:"varint,40,opt,name=unconfirmed,proto3" json:"unconfirmed,omitempty"`
+	Unconfirmed bool `protobuf:"varint,40,opt,name=unconfirmed,proto3" json:"unconfirmed,omitempty"`
+	// Names the request in the servers' logs and spans. A unary call's status has it, and so has an error of the Go client.
+	RequestId     string `protobuf:"bytes,41,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -328,6 +330,13 @@ func (x *Error) GetUnconfirmed() bool {
 		return x.Unconfirmed
 	}
 	return false
+}
+
+func (x *Error) GetRequestId() string {
+	if x != nil {
+		return x.RequestId
+	}
+	return ""
 }
 
 type FailedOp struct {
@@ -3305,7 +3314,7 @@ var File_homeportv1_data_proto protoreflect.FileDescriptor
 
 const file_homeportv1_data_proto_rawDesc = "" +
 	"\n" +
-	"\x15homeportv1/data.proto\x12\vhomeport.v1\"\xae\x03\n" +
+	"\x15homeportv1/data.proto\x12\vhomeport.v1\"\xcd\x03\n" +
 	"\x05Error\x12%\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x11.homeport.v1.CodeR\x04code\x12\x16\n" +
 	"\x06detail\x18\x02 \x01(\tR\x06detail\x12 \n" +
@@ -3321,7 +3330,9 @@ const file_homeportv1_data_proto_rawDesc = "" +
 	"\x06failed\x18\n" +
 	" \x03(\v2\x15.homeport.v1.FailedOpR\x06failed\x12$\n" +
 	"\retags_omitted\x18\xad\a \x01(\rR\fetagsOmitted\x12 \n" +
-	"\vunconfirmed\x18( \x01(\bR\vunconfirmed\"X\n" +
+	"\vunconfirmed\x18( \x01(\bR\vunconfirmed\x12\x1d\n" +
+	"\n" +
+	"request_id\x18) \x01(\tR\trequestId\"X\n" +
 	"\bFailedOp\x12\x0e\n" +
 	"\x02op\x18\x01 \x01(\rR\x02op\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x12\n" +

@@ -91,7 +91,9 @@ type ResponseBatch struct {
 	// It is a gateway. This too stands beside the region.
 	Gateway bool `protobuf:"varint,10,opt,name=gateway,proto3" json:"gateway,omitempty"`
 	// It is a gateway that reaches no node just now, or a node that has lost its directory. Any batch may say so.
-	NoNodes       bool `protobuf:"varint,11,opt,name=no_nodes,json=noNodes,proto3" json:"no_nodes,omitempty"`
+	NoNodes bool `protobuf:"varint,11,opt,name=no_nodes,json=noNodes,proto3" json:"no_nodes,omitempty"`
+	// It takes a request's request_id and traceparent. This stands beside the region. Releases before 0.4.0 refuse them.
+	Traces        bool `protobuf:"varint,20,opt,name=traces,proto3" json:"traces,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -203,6 +205,13 @@ func (x *ResponseBatch) GetNoNodes() bool {
 	return false
 }
 
+func (x *ResponseBatch) GetTraces() bool {
+	if x != nil {
+		return x.Traces
+	}
+	return false
+}
+
 type Request struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Chosen by the caller and returned in the response.
@@ -219,6 +228,10 @@ type Request struct {
 	Expiry int64 `protobuf:"fixed64,11,opt,name=expiry,proto3" json:"expiry,omitempty"`
 	// The bearer token that this request is judged by. Only a gateway's stream, which many callers share, takes one.
 	Bearer string `protobuf:"bytes,12,opt,name=bearer,proto3" json:"bearer,omitempty"`
+	// Names the request in logs and spans, as 16 hexadecimal digits. Zero leaves it to the server to draw one.
+	RequestId uint64 `protobuf:"fixed64,15,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	// The W3C header of that name. If it is sampled, the servers that have a collector send spans for the request.
+	Traceparent string `protobuf:"bytes,119,opt,name=traceparent,proto3" json:"traceparent,omitempty"`
 	// Set by the node that admits a request of a tenant's own token, whatever the caller sent.
 	Scope *TenantScope `protobuf:"bytes,120,opt,name=scope,proto3" json:"scope,omitempty"`
 	// Types that are valid to be assigned to Body:
@@ -339,6 +352,20 @@ func (x *Request) GetExpiry() int64 {
 func (x *Request) GetBearer() string {
 	if x != nil {
 		return x.Bearer
+	}
+	return ""
+}
+
+func (x *Request) GetRequestId() uint64 {
+	if x != nil {
+		return x.RequestId
+	}
+	return 0
+}
+
+func (x *Request) GetTraceparent() string {
+	if x != nil {
+		return x.Traceparent
 	}
 	return ""
 }
@@ -1017,6 +1044,8 @@ type Response struct {
 	Unconfirmed bool `protobuf:"varint,14,opt,name=unconfirmed,proto3" json:"unconfirmed,omitempty"`
 	// Set on a read that the region could not answer, and passed on to this one, which owns the tenant.
 	AnsweredBy Region `protobuf:"varint,13,opt,name=answered_by,json=answeredBy,proto3,enum=homeport.v1.Region" json:"answered_by,omitempty"`
+	// Only nodes tell each other this, of a request that was traced or slow.
+	Timeline *Timeline `protobuf:"bytes,120,opt,name=timeline,proto3" json:"timeline,omitempty"`
 	// Types that are valid to be assigned to Body:
 	//
 	//	*Response_Error
@@ -1105,6 +1134,13 @@ func (x *Response) GetAnsweredBy() Region {
 		return x.AnsweredBy
 	}
 	return Region_REGION_UNSPECIFIED
+}
+
+func (x *Response) GetTimeline() *Timeline {
+	if x != nil {
+		return x.Timeline
+	}
+	return nil
 }
 
 func (x *Response) GetBody() isResponse_Body {
@@ -1664,13 +1700,145 @@ func (x *TenantScope) GetFirstEpoch() uint64 {
 	return 0
 }
 
+// Timeline is where a request's time went, in one process. It ends with the answer.
+type Timeline struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Node   string                 `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
+	TookUs uint64                 `protobuf:"varint,2,opt,name=took_us,json=tookUs,proto3" json:"took_us,omitempty"`
+	// In order. Of a request that was not traced, the short ones are left out.
+	Stages        []*Stage `protobuf:"bytes,3,rep,name=stages,proto3" json:"stages,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Timeline) Reset() {
+	*x = Timeline{}
+	mi := &file_homeportv1_homeport_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Timeline) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Timeline) ProtoMessage() {}
+
+func (x *Timeline) ProtoReflect() protoreflect.Message {
+	mi := &file_homeportv1_homeport_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Timeline.ProtoReflect.Descriptor instead.
+func (*Timeline) Descriptor() ([]byte, []int) {
+	return file_homeportv1_homeport_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Timeline) GetNode() string {
+	if x != nil {
+		return x.Node
+	}
+	return ""
+}
+
+func (x *Timeline) GetTookUs() uint64 {
+	if x != nil {
+		return x.TookUs
+	}
+	return 0
+}
+
+func (x *Timeline) GetStages() []*Stage {
+	if x != nil {
+		return x.Stages
+	}
+	return nil
+}
+
+type Stage struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// From the start of its timeline.
+	StartUs uint64 `protobuf:"varint,2,opt,name=start_us,json=startUs,proto3" json:"start_us,omitempty"`
+	TookUs  uint64 `protobuf:"varint,3,opt,name=took_us,json=tookUs,proto3" json:"took_us,omitempty"`
+	// That of the node which answered, if the request spent this stage elsewhere.
+	Elsewhere     *Timeline `protobuf:"bytes,4,opt,name=elsewhere,proto3" json:"elsewhere,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Stage) Reset() {
+	*x = Stage{}
+	mi := &file_homeportv1_homeport_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Stage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Stage) ProtoMessage() {}
+
+func (x *Stage) ProtoReflect() protoreflect.Message {
+	mi := &file_homeportv1_homeport_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Stage.ProtoReflect.Descriptor instead.
+func (*Stage) Descriptor() ([]byte, []int) {
+	return file_homeportv1_homeport_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Stage) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Stage) GetStartUs() uint64 {
+	if x != nil {
+		return x.StartUs
+	}
+	return 0
+}
+
+func (x *Stage) GetTookUs() uint64 {
+	if x != nil {
+		return x.TookUs
+	}
+	return 0
+}
+
+func (x *Stage) GetElsewhere() *Timeline {
+	if x != nil {
+		return x.Elsewhere
+	}
+	return nil
+}
+
 var File_homeportv1_homeport_proto protoreflect.FileDescriptor
 
 const file_homeportv1_homeport_proto_rawDesc = "" +
 	"\n" +
 	"\x19homeportv1/homeport.proto\x12\vhomeport.v1\x1a\x16homeportv1/admin.proto\x1a\x18homeportv1/changes.proto\x1a\x15homeportv1/data.proto\"@\n" +
 	"\fRequestBatch\x120\n" +
-	"\brequests\x18\x01 \x03(\v2\x14.homeport.v1.RequestR\brequests\"\xe9\x02\n" +
+	"\brequests\x18\x01 \x03(\v2\x14.homeport.v1.RequestR\brequests\"\x81\x03\n" +
 	"\rResponseBatch\x123\n" +
 	"\tresponses\x18\x01 \x03(\v2\x15.homeport.v1.ResponseR\tresponses\x12\x1e\n" +
 	"\vread_gap_us\x18\x02 \x01(\rR\treadGapUs\x12 \n" +
@@ -1684,7 +1852,8 @@ const file_homeportv1_homeport_proto_rawDesc = "" +
 	"\x05level\x18\t \x01(\rR\x05level\x12\x18\n" +
 	"\agateway\x18\n" +
 	" \x01(\bR\agateway\x12\x19\n" +
-	"\bno_nodes\x18\v \x01(\bR\anoNodes\"\xbd\x17\n" +
+	"\bno_nodes\x18\v \x01(\bR\anoNodes\x12\x16\n" +
+	"\x06traces\x18\x14 \x01(\bR\x06traces\"\xfe\x17\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x10\n" +
 	"\x03far\x18\x0e \x01(\bR\x03far\x12,\n" +
@@ -1693,7 +1862,10 @@ const file_homeportv1_homeport_proto_rawDesc = "" +
 	"\n" +
 	"timeout_ms\x18\r \x01(\rR\ttimeoutMs\x12\x16\n" +
 	"\x06expiry\x18\v \x01(\x10R\x06expiry\x12\x16\n" +
-	"\x06bearer\x18\f \x01(\tR\x06bearer\x12.\n" +
+	"\x06bearer\x18\f \x01(\tR\x06bearer\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\x0f \x01(\x06R\trequestId\x12 \n" +
+	"\vtraceparent\x18w \x01(\tR\vtraceparent\x12.\n" +
 	"\x05scope\x18x \x01(\v2\x18.homeport.v1.TenantScopeR\x05scope\x124\n" +
 	"\x06commit\x18\x02 \x01(\v2\x1a.homeport.v1.CommitRequestH\x00R\x06commit\x12+\n" +
 	"\x03get\x18\x03 \x01(\v2\x17.homeport.v1.GetRequestH\x00R\x03get\x12.\n" +
@@ -1744,12 +1916,13 @@ const file_homeportv1_homeport_proto_rawDesc = "" +
 	"list_audit\x185 \x01(\v2\x1d.homeport.v1.ListAuditRequestH\x00R\tlistAudit\x126\n" +
 	"\bwho_am_i\x186 \x01(\v2\x1a.homeport.v1.WhoAmIRequestH\x00R\x06whoAmI\x12J\n" +
 	"\x0efinish_upgrade\x187 \x01(\v2!.homeport.v1.FinishUpgradeRequestH\x00R\rfinishUpgradeB\x06\n" +
-	"\x04body\"\xb8\x10\n" +
+	"\x04body\"\xeb\x10\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12 \n" +
 	"\vunconfirmed\x18\x0e \x01(\bR\vunconfirmed\x124\n" +
 	"\vanswered_by\x18\r \x01(\x0e2\x13.homeport.v1.RegionR\n" +
-	"answeredBy\x12*\n" +
+	"answeredBy\x121\n" +
+	"\btimeline\x18x \x01(\v2\x15.homeport.v1.TimelineR\btimeline\x12*\n" +
 	"\x05error\x18\x0f \x01(\v2\x12.homeport.v1.ErrorH\x00R\x05error\x125\n" +
 	"\x06commit\x18\x02 \x01(\v2\x1b.homeport.v1.CommitResponseH\x00R\x06commit\x12,\n" +
 	"\x03get\x18\x03 \x01(\v2\x18.homeport.v1.GetResponseH\x00R\x03get\x12/\n" +
@@ -1791,7 +1964,16 @@ const file_homeportv1_homeport_proto_rawDesc = "" +
 	"first_home\x18\x01 \x01(\x0e2\x13.homeport.v1.RegionR\tfirstHome\x12\x1a\n" +
 	"\bcreation\x18\x02 \x01(\x06R\bcreation\x12\x1f\n" +
 	"\vfirst_epoch\x18\x03 \x01(\x04R\n" +
-	"firstEpoch2\xa2\b\n" +
+	"firstEpoch\"c\n" +
+	"\bTimeline\x12\x12\n" +
+	"\x04node\x18\x01 \x01(\tR\x04node\x12\x17\n" +
+	"\atook_us\x18\x02 \x01(\x04R\x06tookUs\x12*\n" +
+	"\x06stages\x18\x03 \x03(\v2\x12.homeport.v1.StageR\x06stages\"\x84\x01\n" +
+	"\x05Stage\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x19\n" +
+	"\bstart_us\x18\x02 \x01(\x04R\astartUs\x12\x17\n" +
+	"\atook_us\x18\x03 \x01(\x04R\x06tookUs\x123\n" +
+	"\telsewhere\x18\x04 \x01(\v2\x15.homeport.v1.TimelineR\telsewhere2\xa2\b\n" +
 	"\bHomeport\x12S\n" +
 	"\fCreateTenant\x12 .homeport.v1.CreateTenantRequest\x1a!.homeport.v1.CreateTenantResponse\x12?\n" +
 	"\tGetTenant\x12\x1d.homeport.v1.GetTenantRequest\x1a\x13.homeport.v1.Tenant\x12H\n" +
@@ -1821,208 +2003,213 @@ func file_homeportv1_homeport_proto_rawDescGZIP() []byte {
 	return file_homeportv1_homeport_proto_rawDescData
 }
 
-var file_homeportv1_homeport_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_homeportv1_homeport_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_homeportv1_homeport_proto_goTypes = []any{
 	(*RequestBatch)(nil),              // 0: homeport.v1.RequestBatch
 	(*ResponseBatch)(nil),             // 1: homeport.v1.ResponseBatch
 	(*Request)(nil),                   // 2: homeport.v1.Request
 	(*Response)(nil),                  // 3: homeport.v1.Response
 	(*TenantScope)(nil),               // 4: homeport.v1.TenantScope
-	(Region)(0),                       // 5: homeport.v1.Region
-	(*CommitRequest)(nil),             // 6: homeport.v1.CommitRequest
-	(*GetRequest)(nil),                // 7: homeport.v1.GetRequest
-	(*ListRequest)(nil),               // 8: homeport.v1.ListRequest
-	(*CreateTenantRequest)(nil),       // 9: homeport.v1.CreateTenantRequest
-	(*GetTenantRequest)(nil),          // 10: homeport.v1.GetTenantRequest
-	(*ResolveRequest)(nil),            // 11: homeport.v1.ResolveRequest
-	(*SetQuotaRequest)(nil),           // 12: homeport.v1.SetQuotaRequest
-	(*GetManyRequest)(nil),            // 13: homeport.v1.GetManyRequest
-	(*SnapshotRequest)(nil),           // 14: homeport.v1.SnapshotRequest
-	(*PutIndexRequest)(nil),           // 15: homeport.v1.PutIndexRequest
-	(*DeleteIndexRequest)(nil),        // 16: homeport.v1.DeleteIndexRequest
-	(*RoutesRequest)(nil),             // 17: homeport.v1.RoutesRequest
-	(*ReadLogRequest)(nil),            // 18: homeport.v1.ReadLogRequest
-	(*ListTenantsRequest)(nil),        // 19: homeport.v1.ListTenantsRequest
-	(*ListStrandedRequest)(nil),       // 20: homeport.v1.ListStrandedRequest
-	(*ListTakeoversRequest)(nil),      // 21: homeport.v1.ListTakeoversRequest
-	(*StatusRequest)(nil),             // 22: homeport.v1.StatusRequest
-	(*DigestRequest)(nil),             // 23: homeport.v1.DigestRequest
-	(*SummarizeStrandedRequest)(nil),  // 24: homeport.v1.SummarizeStrandedRequest
-	(*ReplayStep)(nil),                // 25: homeport.v1.ReplayStep
-	(*ChangesRequest)(nil),            // 26: homeport.v1.ChangesRequest
-	(*ShardChangesRequest)(nil),       // 27: homeport.v1.ShardChangesRequest
-	(*ListLossesRequest)(nil),         // 28: homeport.v1.ListLossesRequest
-	(*ClearLossesRequest)(nil),        // 29: homeport.v1.ClearLossesRequest
-	(*MoveRequest)(nil),               // 30: homeport.v1.MoveRequest
-	(*FailoverRequest)(nil),           // 31: homeport.v1.FailoverRequest
-	(*FailbackRequest)(nil),           // 32: homeport.v1.FailbackRequest
-	(*VouchRequest)(nil),              // 33: homeport.v1.VouchRequest
-	(*GetOperationRequest)(nil),       // 34: homeport.v1.GetOperationRequest
-	(*ListOperationsRequest)(nil),     // 35: homeport.v1.ListOperationsRequest
-	(*InitRequest)(nil),               // 36: homeport.v1.InitRequest
-	(*ReplayStrandedRequest)(nil),     // 37: homeport.v1.ReplayStrandedRequest
-	(*DeleteTenantRequest)(nil),       // 38: homeport.v1.DeleteTenantRequest
-	(*DeletionStep)(nil),              // 39: homeport.v1.DeletionStep
-	(*DeletionQuery)(nil),             // 40: homeport.v1.DeletionQuery
-	(*ListNodesRequest)(nil),          // 41: homeport.v1.ListNodesRequest
-	(*ChangeNodeRequest)(nil),         // 42: homeport.v1.ChangeNodeRequest
-	(*PutCredentialRequest)(nil),      // 43: homeport.v1.PutCredentialRequest
-	(*RevokeCredentialRequest)(nil),   // 44: homeport.v1.RevokeCredentialRequest
-	(*ListCredentialsRequest)(nil),    // 45: homeport.v1.ListCredentialsRequest
-	(*ListAuditRequest)(nil),          // 46: homeport.v1.ListAuditRequest
-	(*WhoAmIRequest)(nil),             // 47: homeport.v1.WhoAmIRequest
-	(*FinishUpgradeRequest)(nil),      // 48: homeport.v1.FinishUpgradeRequest
-	(*Error)(nil),                     // 49: homeport.v1.Error
-	(*CommitResponse)(nil),            // 50: homeport.v1.CommitResponse
-	(*GetResponse)(nil),               // 51: homeport.v1.GetResponse
-	(*ListResponse)(nil),              // 52: homeport.v1.ListResponse
-	(*CreateTenantResponse)(nil),      // 53: homeport.v1.CreateTenantResponse
-	(*Tenant)(nil),                    // 54: homeport.v1.Tenant
-	(*StrandedWrite)(nil),             // 55: homeport.v1.StrandedWrite
-	(*GetManyResponse)(nil),           // 56: homeport.v1.GetManyResponse
-	(*SnapshotResponse)(nil),          // 57: homeport.v1.SnapshotResponse
-	(*PutIndexResponse)(nil),          // 58: homeport.v1.PutIndexResponse
-	(*RoutesResponse)(nil),            // 59: homeport.v1.RoutesResponse
-	(*ReadLogResponse)(nil),           // 60: homeport.v1.ReadLogResponse
-	(*ListTenantsResponse)(nil),       // 61: homeport.v1.ListTenantsResponse
-	(*ListStrandedResponse)(nil),      // 62: homeport.v1.ListStrandedResponse
-	(*ListTakeoversResponse)(nil),     // 63: homeport.v1.ListTakeoversResponse
-	(*StatusResponse)(nil),            // 64: homeport.v1.StatusResponse
-	(*DigestResponse)(nil),            // 65: homeport.v1.DigestResponse
-	(*SummarizeStrandedResponse)(nil), // 66: homeport.v1.SummarizeStrandedResponse
-	(*ReplayedStep)(nil),              // 67: homeport.v1.ReplayedStep
-	(*ChangesResponse)(nil),           // 68: homeport.v1.ChangesResponse
-	(*ShardChanges)(nil),              // 69: homeport.v1.ShardChanges
-	(*ListLossesResponse)(nil),        // 70: homeport.v1.ListLossesResponse
-	(*Operation)(nil),                 // 71: homeport.v1.Operation
-	(*FailoverPlan)(nil),              // 72: homeport.v1.FailoverPlan
-	(*Done)(nil),                      // 73: homeport.v1.Done
-	(*ListOperationsResponse)(nil),    // 74: homeport.v1.ListOperationsResponse
-	(*InitResponse)(nil),              // 75: homeport.v1.InitResponse
-	(*DeletionProgress)(nil),          // 76: homeport.v1.DeletionProgress
-	(*ListNodesResponse)(nil),         // 77: homeport.v1.ListNodesResponse
-	(*ListCredentialsResponse)(nil),   // 78: homeport.v1.ListCredentialsResponse
-	(*ListAuditResponse)(nil),         // 79: homeport.v1.ListAuditResponse
-	(*Credential)(nil),                // 80: homeport.v1.Credential
+	(*Timeline)(nil),                  // 5: homeport.v1.Timeline
+	(*Stage)(nil),                     // 6: homeport.v1.Stage
+	(Region)(0),                       // 7: homeport.v1.Region
+	(*CommitRequest)(nil),             // 8: homeport.v1.CommitRequest
+	(*GetRequest)(nil),                // 9: homeport.v1.GetRequest
+	(*ListRequest)(nil),               // 10: homeport.v1.ListRequest
+	(*CreateTenantRequest)(nil),       // 11: homeport.v1.CreateTenantRequest
+	(*GetTenantRequest)(nil),          // 12: homeport.v1.GetTenantRequest
+	(*ResolveRequest)(nil),            // 13: homeport.v1.ResolveRequest
+	(*SetQuotaRequest)(nil),           // 14: homeport.v1.SetQuotaRequest
+	(*GetManyRequest)(nil),            // 15: homeport.v1.GetManyRequest
+	(*SnapshotRequest)(nil),           // 16: homeport.v1.SnapshotRequest
+	(*PutIndexRequest)(nil),           // 17: homeport.v1.PutIndexRequest
+	(*DeleteIndexRequest)(nil),        // 18: homeport.v1.DeleteIndexRequest
+	(*RoutesRequest)(nil),             // 19: homeport.v1.RoutesRequest
+	(*ReadLogRequest)(nil),            // 20: homeport.v1.ReadLogRequest
+	(*ListTenantsRequest)(nil),        // 21: homeport.v1.ListTenantsRequest
+	(*ListStrandedRequest)(nil),       // 22: homeport.v1.ListStrandedRequest
+	(*ListTakeoversRequest)(nil),      // 23: homeport.v1.ListTakeoversRequest
+	(*StatusRequest)(nil),             // 24: homeport.v1.StatusRequest
+	(*DigestRequest)(nil),             // 25: homeport.v1.DigestRequest
+	(*SummarizeStrandedRequest)(nil),  // 26: homeport.v1.SummarizeStrandedRequest
+	(*ReplayStep)(nil),                // 27: homeport.v1.ReplayStep
+	(*ChangesRequest)(nil),            // 28: homeport.v1.ChangesRequest
+	(*ShardChangesRequest)(nil),       // 29: homeport.v1.ShardChangesRequest
+	(*ListLossesRequest)(nil),         // 30: homeport.v1.ListLossesRequest
+	(*ClearLossesRequest)(nil),        // 31: homeport.v1.ClearLossesRequest
+	(*MoveRequest)(nil),               // 32: homeport.v1.MoveRequest
+	(*FailoverRequest)(nil),           // 33: homeport.v1.FailoverRequest
+	(*FailbackRequest)(nil),           // 34: homeport.v1.FailbackRequest
+	(*VouchRequest)(nil),              // 35: homeport.v1.VouchRequest
+	(*GetOperationRequest)(nil),       // 36: homeport.v1.GetOperationRequest
+	(*ListOperationsRequest)(nil),     // 37: homeport.v1.ListOperationsRequest
+	(*InitRequest)(nil),               // 38: homeport.v1.InitRequest
+	(*ReplayStrandedRequest)(nil),     // 39: homeport.v1.ReplayStrandedRequest
+	(*DeleteTenantRequest)(nil),       // 40: homeport.v1.DeleteTenantRequest
+	(*DeletionStep)(nil),              // 41: homeport.v1.DeletionStep
+	(*DeletionQuery)(nil),             // 42: homeport.v1.DeletionQuery
+	(*ListNodesRequest)(nil),          // 43: homeport.v1.ListNodesRequest
+	(*ChangeNodeRequest)(nil),         // 44: homeport.v1.ChangeNodeRequest
+	(*PutCredentialRequest)(nil),      // 45: homeport.v1.PutCredentialRequest
+	(*RevokeCredentialRequest)(nil),   // 46: homeport.v1.RevokeCredentialRequest
+	(*ListCredentialsRequest)(nil),    // 47: homeport.v1.ListCredentialsRequest
+	(*ListAuditRequest)(nil),          // 48: homeport.v1.ListAuditRequest
+	(*WhoAmIRequest)(nil),             // 49: homeport.v1.WhoAmIRequest
+	(*FinishUpgradeRequest)(nil),      // 50: homeport.v1.FinishUpgradeRequest
+	(*Error)(nil),                     // 51: homeport.v1.Error
+	(*CommitResponse)(nil),            // 52: homeport.v1.CommitResponse
+	(*GetResponse)(nil),               // 53: homeport.v1.GetResponse
+	(*ListResponse)(nil),              // 54: homeport.v1.ListResponse
+	(*CreateTenantResponse)(nil),      // 55: homeport.v1.CreateTenantResponse
+	(*Tenant)(nil),                    // 56: homeport.v1.Tenant
+	(*StrandedWrite)(nil),             // 57: homeport.v1.StrandedWrite
+	(*GetManyResponse)(nil),           // 58: homeport.v1.GetManyResponse
+	(*SnapshotResponse)(nil),          // 59: homeport.v1.SnapshotResponse
+	(*PutIndexResponse)(nil),          // 60: homeport.v1.PutIndexResponse
+	(*RoutesResponse)(nil),            // 61: homeport.v1.RoutesResponse
+	(*ReadLogResponse)(nil),           // 62: homeport.v1.ReadLogResponse
+	(*ListTenantsResponse)(nil),       // 63: homeport.v1.ListTenantsResponse
+	(*ListStrandedResponse)(nil),      // 64: homeport.v1.ListStrandedResponse
+	(*ListTakeoversResponse)(nil),     // 65: homeport.v1.ListTakeoversResponse
+	(*StatusResponse)(nil),            // 66: homeport.v1.StatusResponse
+	(*DigestResponse)(nil),            // 67: homeport.v1.DigestResponse
+	(*SummarizeStrandedResponse)(nil), // 68: homeport.v1.SummarizeStrandedResponse
+	(*ReplayedStep)(nil),              // 69: homeport.v1.ReplayedStep
+	(*ChangesResponse)(nil),           // 70: homeport.v1.ChangesResponse
+	(*ShardChanges)(nil),              // 71: homeport.v1.ShardChanges
+	(*ListLossesResponse)(nil),        // 72: homeport.v1.ListLossesResponse
+	(*Operation)(nil),                 // 73: homeport.v1.Operation
+	(*FailoverPlan)(nil),              // 74: homeport.v1.FailoverPlan
+	(*Done)(nil),                      // 75: homeport.v1.Done
+	(*ListOperationsResponse)(nil),    // 76: homeport.v1.ListOperationsResponse
+	(*InitResponse)(nil),              // 77: homeport.v1.InitResponse
+	(*DeletionProgress)(nil),          // 78: homeport.v1.DeletionProgress
+	(*ListNodesResponse)(nil),         // 79: homeport.v1.ListNodesResponse
+	(*ListCredentialsResponse)(nil),   // 80: homeport.v1.ListCredentialsResponse
+	(*ListAuditResponse)(nil),         // 81: homeport.v1.ListAuditResponse
+	(*Credential)(nil),                // 82: homeport.v1.Credential
 }
 var file_homeportv1_homeport_proto_depIdxs = []int32{
-	2,  // 0: homeport.v1.RequestBatch.requests:type_name -> homeport.v1.Request
-	3,  // 1: homeport.v1.ResponseBatch.responses:type_name -> homeport.v1.Response
-	5,  // 2: homeport.v1.ResponseBatch.region:type_name -> homeport.v1.Region
-	5,  // 3: homeport.v1.Request.only_in:type_name -> homeport.v1.Region
-	4,  // 4: homeport.v1.Request.scope:type_name -> homeport.v1.TenantScope
-	6,  // 5: homeport.v1.Request.commit:type_name -> homeport.v1.CommitRequest
-	7,  // 6: homeport.v1.Request.get:type_name -> homeport.v1.GetRequest
-	8,  // 7: homeport.v1.Request.list:type_name -> homeport.v1.ListRequest
-	9,  // 8: homeport.v1.Request.create_tenant:type_name -> homeport.v1.CreateTenantRequest
-	10, // 9: homeport.v1.Request.get_tenant:type_name -> homeport.v1.GetTenantRequest
-	11, // 10: homeport.v1.Request.resolve:type_name -> homeport.v1.ResolveRequest
-	12, // 11: homeport.v1.Request.set_quota:type_name -> homeport.v1.SetQuotaRequest
-	13, // 12: homeport.v1.Request.get_many:type_name -> homeport.v1.GetManyRequest
-	14, // 13: homeport.v1.Request.snapshot:type_name -> homeport.v1.SnapshotRequest
-	15, // 14: homeport.v1.Request.put_index:type_name -> homeport.v1.PutIndexRequest
-	16, // 15: homeport.v1.Request.delete_index:type_name -> homeport.v1.DeleteIndexRequest
-	17, // 16: homeport.v1.Request.routes:type_name -> homeport.v1.RoutesRequest
-	18, // 17: homeport.v1.Request.read_log:type_name -> homeport.v1.ReadLogRequest
-	19, // 18: homeport.v1.Request.list_tenants:type_name -> homeport.v1.ListTenantsRequest
-	20, // 19: homeport.v1.Request.list_stranded:type_name -> homeport.v1.ListStrandedRequest
-	21, // 20: homeport.v1.Request.list_takeovers:type_name -> homeport.v1.ListTakeoversRequest
-	22, // 21: homeport.v1.Request.status:type_name -> homeport.v1.StatusRequest
-	23, // 22: homeport.v1.Request.digest:type_name -> homeport.v1.DigestRequest
-	24, // 23: homeport.v1.Request.summarize_stranded:type_name -> homeport.v1.SummarizeStrandedRequest
-	25, // 24: homeport.v1.Request.replay_step:type_name -> homeport.v1.ReplayStep
-	26, // 25: homeport.v1.Request.changes:type_name -> homeport.v1.ChangesRequest
-	27, // 26: homeport.v1.Request.shard_changes:type_name -> homeport.v1.ShardChangesRequest
-	28, // 27: homeport.v1.Request.list_losses:type_name -> homeport.v1.ListLossesRequest
-	29, // 28: homeport.v1.Request.clear_losses:type_name -> homeport.v1.ClearLossesRequest
-	30, // 29: homeport.v1.Request.move:type_name -> homeport.v1.MoveRequest
-	31, // 30: homeport.v1.Request.failover:type_name -> homeport.v1.FailoverRequest
-	32, // 31: homeport.v1.Request.failback:type_name -> homeport.v1.FailbackRequest
-	33, // 32: homeport.v1.Request.vouch:type_name -> homeport.v1.VouchRequest
-	34, // 33: homeport.v1.Request.get_operation:type_name -> homeport.v1.GetOperationRequest
-	35, // 34: homeport.v1.Request.list_operations:type_name -> homeport.v1.ListOperationsRequest
-	36, // 35: homeport.v1.Request.init:type_name -> homeport.v1.InitRequest
-	37, // 36: homeport.v1.Request.replay_stranded:type_name -> homeport.v1.ReplayStrandedRequest
-	38, // 37: homeport.v1.Request.delete_tenant:type_name -> homeport.v1.DeleteTenantRequest
-	39, // 38: homeport.v1.Request.deletion_step:type_name -> homeport.v1.DeletionStep
-	40, // 39: homeport.v1.Request.deletion_query:type_name -> homeport.v1.DeletionQuery
-	41, // 40: homeport.v1.Request.list_nodes:type_name -> homeport.v1.ListNodesRequest
-	42, // 41: homeport.v1.Request.change_node:type_name -> homeport.v1.ChangeNodeRequest
-	43, // 42: homeport.v1.Request.put_credential:type_name -> homeport.v1.PutCredentialRequest
-	44, // 43: homeport.v1.Request.revoke_credential:type_name -> homeport.v1.RevokeCredentialRequest
-	45, // 44: homeport.v1.Request.list_credentials:type_name -> homeport.v1.ListCredentialsRequest
-	46, // 45: homeport.v1.Request.list_audit:type_name -> homeport.v1.ListAuditRequest
-	47, // 46: homeport.v1.Request.who_am_i:type_name -> homeport.v1.WhoAmIRequest
-	48, // 47: homeport.v1.Request.finish_upgrade:type_name -> homeport.v1.FinishUpgradeRequest
-	5,  // 48: homeport.v1.Response.answered_by:type_name -> homeport.v1.Region
-	49, // 49: homeport.v1.Response.error:type_name -> homeport.v1.Error
-	50, // 50: homeport.v1.Response.commit:type_name -> homeport.v1.CommitResponse
-	51, // 51: homeport.v1.Response.get:type_name -> homeport.v1.GetResponse
-	52, // 52: homeport.v1.Response.list:type_name -> homeport.v1.ListResponse
-	53, // 53: homeport.v1.Response.create_tenant:type_name -> homeport.v1.CreateTenantResponse
-	54, // 54: homeport.v1.Response.tenant:type_name -> homeport.v1.Tenant
-	55, // 55: homeport.v1.Response.resolved:type_name -> homeport.v1.StrandedWrite
-	56, // 56: homeport.v1.Response.get_many:type_name -> homeport.v1.GetManyResponse
-	57, // 57: homeport.v1.Response.snapshot:type_name -> homeport.v1.SnapshotResponse
-	58, // 58: homeport.v1.Response.put_index:type_name -> homeport.v1.PutIndexResponse
-	59, // 59: homeport.v1.Response.routes:type_name -> homeport.v1.RoutesResponse
-	60, // 60: homeport.v1.Response.read_log:type_name -> homeport.v1.ReadLogResponse
-	61, // 61: homeport.v1.Response.list_tenants:type_name -> homeport.v1.ListTenantsResponse
-	62, // 62: homeport.v1.Response.list_stranded:type_name -> homeport.v1.ListStrandedResponse
-	63, // 63: homeport.v1.Response.list_takeovers:type_name -> homeport.v1.ListTakeoversResponse
-	64, // 64: homeport.v1.Response.status:type_name -> homeport.v1.StatusResponse
-	65, // 65: homeport.v1.Response.digest:type_name -> homeport.v1.DigestResponse
-	66, // 66: homeport.v1.Response.summarize_stranded:type_name -> homeport.v1.SummarizeStrandedResponse
-	67, // 67: homeport.v1.Response.replayed_step:type_name -> homeport.v1.ReplayedStep
-	68, // 68: homeport.v1.Response.changes:type_name -> homeport.v1.ChangesResponse
-	69, // 69: homeport.v1.Response.shard_changes:type_name -> homeport.v1.ShardChanges
-	70, // 70: homeport.v1.Response.list_losses:type_name -> homeport.v1.ListLossesResponse
-	71, // 71: homeport.v1.Response.operation:type_name -> homeport.v1.Operation
-	72, // 72: homeport.v1.Response.failover_plan:type_name -> homeport.v1.FailoverPlan
-	73, // 73: homeport.v1.Response.done:type_name -> homeport.v1.Done
-	74, // 74: homeport.v1.Response.list_operations:type_name -> homeport.v1.ListOperationsResponse
-	75, // 75: homeport.v1.Response.init:type_name -> homeport.v1.InitResponse
-	76, // 76: homeport.v1.Response.deletion_progress:type_name -> homeport.v1.DeletionProgress
-	77, // 77: homeport.v1.Response.list_nodes:type_name -> homeport.v1.ListNodesResponse
-	78, // 78: homeport.v1.Response.list_credentials:type_name -> homeport.v1.ListCredentialsResponse
-	79, // 79: homeport.v1.Response.list_audit:type_name -> homeport.v1.ListAuditResponse
-	80, // 80: homeport.v1.Response.caller:type_name -> homeport.v1.Credential
-	5,  // 81: homeport.v1.TenantScope.first_home:type_name -> homeport.v1.Region
-	9,  // 82: homeport.v1.Homeport.CreateTenant:input_type -> homeport.v1.CreateTenantRequest
-	10, // 83: homeport.v1.Homeport.GetTenant:input_type -> homeport.v1.GetTenantRequest
-	38, // 84: homeport.v1.Homeport.DeleteTenant:input_type -> homeport.v1.DeleteTenantRequest
-	34, // 85: homeport.v1.Homeport.GetOperation:input_type -> homeport.v1.GetOperationRequest
-	6,  // 86: homeport.v1.Homeport.Commit:input_type -> homeport.v1.CommitRequest
-	7,  // 87: homeport.v1.Homeport.Get:input_type -> homeport.v1.GetRequest
-	13, // 88: homeport.v1.Homeport.GetMany:input_type -> homeport.v1.GetManyRequest
-	8,  // 89: homeport.v1.Homeport.List:input_type -> homeport.v1.ListRequest
-	15, // 90: homeport.v1.Homeport.PutIndex:input_type -> homeport.v1.PutIndexRequest
-	16, // 91: homeport.v1.Homeport.DeleteIndex:input_type -> homeport.v1.DeleteIndexRequest
-	18, // 92: homeport.v1.Homeport.ReadLog:input_type -> homeport.v1.ReadLogRequest
-	26, // 93: homeport.v1.Homeport.Changes:input_type -> homeport.v1.ChangesRequest
-	26, // 94: homeport.v1.Homeport.ReadChanges:input_type -> homeport.v1.ChangesRequest
-	17, // 95: homeport.v1.Homeport.Routes:input_type -> homeport.v1.RoutesRequest
-	0,  // 96: homeport.v1.Homeport.Exchange:input_type -> homeport.v1.RequestBatch
-	53, // 97: homeport.v1.Homeport.CreateTenant:output_type -> homeport.v1.CreateTenantResponse
-	54, // 98: homeport.v1.Homeport.GetTenant:output_type -> homeport.v1.Tenant
-	71, // 99: homeport.v1.Homeport.DeleteTenant:output_type -> homeport.v1.Operation
-	71, // 100: homeport.v1.Homeport.GetOperation:output_type -> homeport.v1.Operation
-	50, // 101: homeport.v1.Homeport.Commit:output_type -> homeport.v1.CommitResponse
-	51, // 102: homeport.v1.Homeport.Get:output_type -> homeport.v1.GetResponse
-	56, // 103: homeport.v1.Homeport.GetMany:output_type -> homeport.v1.GetManyResponse
-	52, // 104: homeport.v1.Homeport.List:output_type -> homeport.v1.ListResponse
-	58, // 105: homeport.v1.Homeport.PutIndex:output_type -> homeport.v1.PutIndexResponse
-	73, // 106: homeport.v1.Homeport.DeleteIndex:output_type -> homeport.v1.Done
-	60, // 107: homeport.v1.Homeport.ReadLog:output_type -> homeport.v1.ReadLogResponse
-	68, // 108: homeport.v1.Homeport.Changes:output_type -> homeport.v1.ChangesResponse
-	68, // 109: homeport.v1.Homeport.ReadChanges:output_type -> homeport.v1.ChangesResponse
-	59, // 110: homeport.v1.Homeport.Routes:output_type -> homeport.v1.RoutesResponse
-	1,  // 111: homeport.v1.Homeport.Exchange:output_type -> homeport.v1.ResponseBatch
-	97, // [97:112] is the sub-list for method output_type
-	82, // [82:97] is the sub-list for method input_type
-	82, // [82:82] is the sub-list for extension type_name
-	82, // [82:82] is the sub-list for extension extendee
-	0,  // [0:82] is the sub-list for field type_name
+	2,   // 0: homeport.v1.RequestBatch.requests:type_name -> homeport.v1.Request
+	3,   // 1: homeport.v1.ResponseBatch.responses:type_name -> homeport.v1.Response
+	7,   // 2: homeport.v1.ResponseBatch.region:type_name -> homeport.v1.Region
+	7,   // 3: homeport.v1.Request.only_in:type_name -> homeport.v1.Region
+	4,   // 4: homeport.v1.Request.scope:type_name -> homeport.v1.TenantScope
+	8,   // 5: homeport.v1.Request.commit:type_name -> homeport.v1.CommitRequest
+	9,   // 6: homeport.v1.Request.get:type_name -> homeport.v1.GetRequest
+	10,  // 7: homeport.v1.Request.list:type_name -> homeport.v1.ListRequest
+	11,  // 8: homeport.v1.Request.create_tenant:type_name -> homeport.v1.CreateTenantRequest
+	12,  // 9: homeport.v1.Request.get_tenant:type_name -> homeport.v1.GetTenantRequest
+	13,  // 10: homeport.v1.Request.resolve:type_name -> homeport.v1.ResolveRequest
+	14,  // 11: homeport.v1.Request.set_quota:type_name -> homeport.v1.SetQuotaRequest
+	15,  // 12: homeport.v1.Request.get_many:type_name -> homeport.v1.GetManyRequest
+	16,  // 13: homeport.v1.Request.snapshot:type_name -> homeport.v1.SnapshotRequest
+	17,  // 14: homeport.v1.Request.put_index:type_name -> homeport.v1.PutIndexRequest
+	18,  // 15: homeport.v1.Request.delete_index:type_name -> homeport.v1.DeleteIndexRequest
+	19,  // 16: homeport.v1.Request.routes:type_name -> homeport.v1.RoutesRequest
+	20,  // 17: homeport.v1.Request.read_log:type_name -> homeport.v1.ReadLogRequest
+	21,  // 18: homeport.v1.Request.list_tenants:type_name -> homeport.v1.ListTenantsRequest
+	22,  // 19: homeport.v1.Request.list_stranded:type_name -> homeport.v1.ListStrandedRequest
+	23,  // 20: homeport.v1.Request.list_takeovers:type_name -> homeport.v1.ListTakeoversRequest
+	24,  // 21: homeport.v1.Request.status:type_name -> homeport.v1.StatusRequest
+	25,  // 22: homeport.v1.Request.digest:type_name -> homeport.v1.DigestRequest
+	26,  // 23: homeport.v1.Request.summarize_stranded:type_name -> homeport.v1.SummarizeStrandedRequest
+	27,  // 24: homeport.v1.Request.replay_step:type_name -> homeport.v1.ReplayStep
+	28,  // 25: homeport.v1.Request.changes:type_name -> homeport.v1.ChangesRequest
+	29,  // 26: homeport.v1.Request.shard_changes:type_name -> homeport.v1.ShardChangesRequest
+	30,  // 27: homeport.v1.Request.list_losses:type_name -> homeport.v1.ListLossesRequest
+	31,  // 28: homeport.v1.Request.clear_losses:type_name -> homeport.v1.ClearLossesRequest
+	32,  // 29: homeport.v1.Request.move:type_name -> homeport.v1.MoveRequest
+	33,  // 30: homeport.v1.Request.failover:type_name -> homeport.v1.FailoverRequest
+	34,  // 31: homeport.v1.Request.failback:type_name -> homeport.v1.FailbackRequest
+	35,  // 32: homeport.v1.Request.vouch:type_name -> homeport.v1.VouchRequest
+	36,  // 33: homeport.v1.Request.get_operation:type_name -> homeport.v1.GetOperationRequest
+	37,  // 34: homeport.v1.Request.list_operations:type_name -> homeport.v1.ListOperationsRequest
+	38,  // 35: homeport.v1.Request.init:type_name -> homeport.v1.InitRequest
+	39,  // 36: homeport.v1.Request.replay_stranded:type_name -> homeport.v1.ReplayStrandedRequest
+	40,  // 37: homeport.v1.Request.delete_tenant:type_name -> homeport.v1.DeleteTenantRequest
+	41,  // 38: homeport.v1.Request.deletion_step:type_name -> homeport.v1.DeletionStep
+	42,  // 39: homeport.v1.Request.deletion_query:type_name -> homeport.v1.DeletionQuery
+	43,  // 40: homeport.v1.Request.list_nodes:type_name -> homeport.v1.ListNodesRequest
+	44,  // 41: homeport.v1.Request.change_node:type_name -> homeport.v1.ChangeNodeRequest
+	45,  // 42: homeport.v1.Request.put_credential:type_name -> homeport.v1.PutCredentialRequest
+	46,  // 43: homeport.v1.Request.revoke_credential:type_name -> homeport.v1.RevokeCredentialRequest
+	47,  // 44: homeport.v1.Request.list_credentials:type_name -> homeport.v1.ListCredentialsRequest
+	48,  // 45: homeport.v1.Request.list_audit:type_name -> homeport.v1.ListAuditRequest
+	49,  // 46: homeport.v1.Request.who_am_i:type_name -> homeport.v1.WhoAmIRequest
+	50,  // 47: homeport.v1.Request.finish_upgrade:type_name -> homeport.v1.FinishUpgradeRequest
+	7,   // 48: homeport.v1.Response.answered_by:type_name -> homeport.v1.Region
+	5,   // 49: homeport.v1.Response.timeline:type_name -> homeport.v1.Timeline
+	51,  // 50: homeport.v1.Response.error:type_name -> homeport.v1.Error
+	52,  // 51: homeport.v1.Response.commit:type_name -> homeport.v1.CommitResponse
+	53,  // 52: homeport.v1.Response.get:type_name -> homeport.v1.GetResponse
+	54,  // 53: homeport.v1.Response.list:type_name -> homeport.v1.ListResponse
+	55,  // 54: homeport.v1.Response.create_tenant:type_name -> homeport.v1.CreateTenantResponse
+	56,  // 55: homeport.v1.Response.tenant:type_name -> homeport.v1.Tenant
+	57,  // 56: homeport.v1.Response.resolved:type_name -> homeport.v1.StrandedWrite
+	58,  // 57: homeport.v1.Response.get_many:type_name -> homeport.v1.GetManyResponse
+	59,  // 58: homeport.v1.Response.snapshot:type_name -> homeport.v1.SnapshotResponse
+	60,  // 59: homeport.v1.Response.put_index:type_name -> homeport.v1.PutIndexResponse
+	61,  // 60: homeport.v1.Response.routes:type_name -> homeport.v1.RoutesResponse
+	62,  // 61: homeport.v1.Response.read_log:type_name -> homeport.v1.ReadLogResponse
+	63,  // 62: homeport.v1.Response.list_tenants:type_name -> homeport.v1.ListTenantsResponse
+	64,  // 63: homeport.v1.Response.list_stranded:type_name -> homeport.v1.ListStrandedResponse
+	65,  // 64: homeport.v1.Response.list_takeovers:type_name -> homeport.v1.ListTakeoversResponse
+	66,  // 65: homeport.v1.Response.status:type_name -> homeport.v1.StatusResponse
+	67,  // 66: homeport.v1.Response.digest:type_name -> homeport.v1.DigestResponse
+	68,  // 67: homeport.v1.Response.summarize_stranded:type_name -> homeport.v1.SummarizeStrandedResponse
+	69,  // 68: homeport.v1.Response.replayed_step:type_name -> homeport.v1.ReplayedStep
+	70,  // 69: homeport.v1.Response.changes:type_name -> homeport.v1.ChangesResponse
+	71,  // 70: homeport.v1.Response.shard_changes:type_name -> homeport.v1.ShardChanges
+	72,  // 71: homeport.v1.Response.list_losses:type_name -> homeport.v1.ListLossesResponse
+	73,  // 72: homeport.v1.Response.operation:type_name -> homeport.v1.Operation
+	74,  // 73: homeport.v1.Response.failover_plan:type_name -> homeport.v1.FailoverPlan
+	75,  // 74: homeport.v1.Response.done:type_name -> homeport.v1.Done
+	76,  // 75: homeport.v1.Response.list_operations:type_name -> homeport.v1.ListOperationsResponse
+	77,  // 76: homeport.v1.Response.init:type_name -> homeport.v1.InitResponse
+	78,  // 77: homeport.v1.Response.deletion_progress:type_name -> homeport.v1.DeletionProgress
+	79,  // 78: homeport.v1.Response.list_nodes:type_name -> homeport.v1.ListNodesResponse
+	80,  // 79: homeport.v1.Response.list_credentials:type_name -> homeport.v1.ListCredentialsResponse
+	81,  // 80: homeport.v1.Response.list_audit:type_name -> homeport.v1.ListAuditResponse
+	82,  // 81: homeport.v1.Response.caller:type_name -> homeport.v1.Credential
+	7,   // 82: homeport.v1.TenantScope.first_home:type_name -> homeport.v1.Region
+	6,   // 83: homeport.v1.Timeline.stages:type_name -> homeport.v1.Stage
+	5,   // 84: homeport.v1.Stage.elsewhere:type_name -> homeport.v1.Timeline
+	11,  // 85: homeport.v1.Homeport.CreateTenant:input_type -> homeport.v1.CreateTenantRequest
+	12,  // 86: homeport.v1.Homeport.GetTenant:input_type -> homeport.v1.GetTenantRequest
+	40,  // 87: homeport.v1.Homeport.DeleteTenant:input_type -> homeport.v1.DeleteTenantRequest
+	36,  // 88: homeport.v1.Homeport.GetOperation:input_type -> homeport.v1.GetOperationRequest
+	8,   // 89: homeport.v1.Homeport.Commit:input_type -> homeport.v1.CommitRequest
+	9,   // 90: homeport.v1.Homeport.Get:input_type -> homeport.v1.GetRequest
+	15,  // 91: homeport.v1.Homeport.GetMany:input_type -> homeport.v1.GetManyRequest
+	10,  // 92: homeport.v1.Homeport.List:input_type -> homeport.v1.ListRequest
+	17,  // 93: homeport.v1.Homeport.PutIndex:input_type -> homeport.v1.PutIndexRequest
+	18,  // 94: homeport.v1.Homeport.DeleteIndex:input_type -> homeport.v1.DeleteIndexRequest
+	20,  // 95: homeport.v1.Homeport.ReadLog:input_type -> homeport.v1.ReadLogRequest
+	28,  // 96: homeport.v1.Homeport.Changes:input_type -> homeport.v1.ChangesRequest
+	28,  // 97: homeport.v1.Homeport.ReadChanges:input_type -> homeport.v1.ChangesRequest
+	19,  // 98: homeport.v1.Homeport.Routes:input_type -> homeport.v1.RoutesRequest
+	0,   // 99: homeport.v1.Homeport.Exchange:input_type -> homeport.v1.RequestBatch
+	55,  // 100: homeport.v1.Homeport.CreateTenant:output_type -> homeport.v1.CreateTenantResponse
+	56,  // 101: homeport.v1.Homeport.GetTenant:output_type -> homeport.v1.Tenant
+	73,  // 102: homeport.v1.Homeport.DeleteTenant:output_type -> homeport.v1.Operation
+	73,  // 103: homeport.v1.Homeport.GetOperation:output_type -> homeport.v1.Operation
+	52,  // 104: homeport.v1.Homeport.Commit:output_type -> homeport.v1.CommitResponse
+	53,  // 105: homeport.v1.Homeport.Get:output_type -> homeport.v1.GetResponse
+	58,  // 106: homeport.v1.Homeport.GetMany:output_type -> homeport.v1.GetManyResponse
+	54,  // 107: homeport.v1.Homeport.List:output_type -> homeport.v1.ListResponse
+	60,  // 108: homeport.v1.Homeport.PutIndex:output_type -> homeport.v1.PutIndexResponse
+	75,  // 109: homeport.v1.Homeport.DeleteIndex:output_type -> homeport.v1.Done
+	62,  // 110: homeport.v1.Homeport.ReadLog:output_type -> homeport.v1.ReadLogResponse
+	70,  // 111: homeport.v1.Homeport.Changes:output_type -> homeport.v1.ChangesResponse
+	70,  // 112: homeport.v1.Homeport.ReadChanges:output_type -> homeport.v1.ChangesResponse
+	61,  // 113: homeport.v1.Homeport.Routes:output_type -> homeport.v1.RoutesResponse
+	1,   // 114: homeport.v1.Homeport.Exchange:output_type -> homeport.v1.ResponseBatch
+	100, // [100:115] is the sub-list for method output_type
+	85,  // [85:100] is the sub-list for method input_type
+	85,  // [85:85] is the sub-list for extension type_name
+	85,  // [85:85] is the sub-list for extension extendee
+	0,   // [0:85] is the sub-list for field type_name
 }
 
 func init() { file_homeportv1_homeport_proto_init() }
@@ -2118,7 +2305,7 @@ func file_homeportv1_homeport_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_homeportv1_homeport_proto_rawDesc), len(file_homeportv1_homeport_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

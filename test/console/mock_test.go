@@ -1,7 +1,6 @@
 package console
 
 import (
-	"context"
 	"encoding/json"
 	"io"
 	"net/http"
@@ -63,7 +62,7 @@ type judge struct{ rest.Node }
 
 func (judge) Identify(*http.Request) (*pb.Credential, *pb.Error) { return admin, nil }
 
-func (judge) Call(_ context.Context, _ *pb.Credential, _ *pb.Request, deliver func(*pb.Response)) {
+func (judge) Call(_ *http.Request, _ *pb.Credential, _ *pb.Request, deliver func(*pb.Response)) {
 	deliver(&pb.Response{})
 }
 

@@ -20,6 +20,7 @@ type pass struct {
 	request  *pb.Request // until it is given to the backend
 	id       uint64      // as the caller chose it
 	tally    *tally
+	trace    requestTrace
 	held     quota.Holding
 	operator bool // it holds the memory that is kept for operators
 	writes   bool
@@ -140,8 +141,8 @@ func (s *Server) passFor(caller *pb.Credential, request *pb.Request, encoded int
 		request: request, id: request.Id, tally: s.meter.tallyOf(request), operator: fromOperator(caller, request),
 		held:   quota.Holding{Account: account, Bytes: quota.Weight(request, encoded)},
 		writes: request.Writes(), both: request.GetCommit().MayAwaitOtherRegion(),
-		hasToken: hasToken(request),
-		long:     request.RecordsAsked() > limits.DefaultPageItems,
+		hasToken: hasToken(request), trace: s.traceOf(request),
+		long: request.RecordsAsked() > limits.DefaultPageItems,
 	}
 }
 
@@ -174,6 +175,8 @@ func (s *Server) admit(caller *pb.Credential, request *pb.Request, encoded int) 
 	default:
 		if refusal = validate.Request(request); refusal != nil {
 			memory.Release(p.held)
+		} else {
+			s.passTraceOn(&p)
 		}
 	}
 	return p, refusal
@@ -192,6 +195,9 @@ type lone struct {
 	bytes   int // on the wire
 	admit   func() (pass, *pb.Error)
 	overdue bool // it has queued for too long
+	id      pb.RequestID
+	// arrived is when it began to wait for its turn.
+	arrived machine.Instant
 	// consumed is called once the request's bytes are no longer the connection's to hold.
 	consumed func()
 	// unfrozenPeriod is the one in which a write's caller was last known to want it. A call of gRPC comes with its connection's.
@@ -202,7 +208,7 @@ type lone struct {
 func (s *Server) admitLone(ctx context.Context, l *lone) (pass, *pb.Error) {
 	defer l.consumed()
 	if l.overdue {
-		return pass{tally: s.meter.unknown}, errBehind
+		return pass{tally: s.meter.unknown, trace: requestTrace{id: l.id}}, errBehind
 	}
 	p, refusal := l.admit()
 	if refusal == errNoMemory {
@@ -239,6 +245,7 @@ func (s *Server) admitLone(ctx context.Context, l *lone) (pass, *pb.Error) {
 
 // call serves a lone request, and gives the response to deliver. It gives up the turn while it waits, and calls deliver in one.
 func (s *Server) call(ctx context.Context, l lone, deliver func(*pb.Response)) {
+	l.arrived = s.now().Add(-l.turn.Waited())
 	first := s.callAtOnce(&l, deliver)
 	if first.delivered {
 		return
@@ -246,8 +253,7 @@ func (s *Server) call(ctx context.Context, l lone, deliver func(*pb.Response)) {
 	l.request = nil // Whatever waits is charged for, and this is not.
 	p, refusal := s.admitLone(ctx, &l)
 	if refusal != nil {
-		p.tally.count(refusal.Code)
-		deliver(refusal.Response())
+		deliver(s.refuseUnadmitted(l.caller, &p, refusal, s.now().Sub(l.arrived)))
 		return
 	}
 	if deadline, has := ctx.Deadline(); has {
@@ -291,6 +297,7 @@ func (s *Server) ask(ctx context.Context, l lone, p pass, first loneAttempt) (_ 
 		}
 		replies <- a
 	})
+	b.queued = b.arrived.Sub(l.arrived)
 	if p.writes {
 		b.unfrozenPeriod = l.unfrozenPeriod
 	}

@@ -73,7 +73,7 @@ func (s *Server) endAtOnce(turn *gate.Turn) {
 
 // mayTry reports whether a request is brief, needs no disk, and would be admitted if there were memory for it.
 func (s *Server) mayTry(caller *pb.Credential, request *pb.Request, wary bool) bool {
-	return isBrief(request) && s.permit(caller, request) == nil && validate.Request(request) == nil && !s.mayAwaitDisk(request, wary)
+	return isBrief(request) && !s.isTraced(request) && s.permit(caller, request) == nil && validate.Request(request) == nil && !s.mayAwaitDisk(request, wary)
 }
 
 // attempt is one caller's reads of one message, as they are tried. It is pooled and not each stream's, so that it stays

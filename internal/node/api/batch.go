@@ -22,6 +22,7 @@ type batch struct {
 	gone    <-chan struct{} // is closed when the caller has gone
 	caller  *pb.Credential
 	arrived machine.Instant
+	queued  time.Duration // before that, as far as is known
 	// connection is the number of the one by which a stream's batch came.
 	connection uint64
 	// A caller may use any ids, even the same one twice, so the backend sees an index into passes instead.
@@ -196,6 +197,7 @@ func (b *batch) answerSized(response *pb.Response) int {
 		}
 	}
 	response.Id = p.id
+	s.conclude(b.caller, p, response, b.queued+now.Sub(b.arrived))
 	memory := s.memoryOf(p)
 	a := answer{Response: response, size: response.SizeVT(), held: p.held, memory: memory, toWrite: p.writes}
 	size := a.size

@@ -21,14 +21,17 @@ func (s *Server) callAtOnce(l *lone, deliver func(*pb.Response)) (a loneAttempt)
 	if s.reader == nil || l.request == nil || !s.mayTry(l.caller, l.request, false) || !s.beginAtOnce(l.turn) {
 		return a
 	}
-	began, size := s.now(), 0
+	began, size := l.arrived.Add(l.turn.Waited()), 0
 	finish := func(response *pb.Response) {
 		l.consumed()
 		if refusal := s.keyring.Recheck(l.caller); refusal != nil {
 			response = refusal.Response()
 		}
-		by := journeyOf(&pass{hasToken: hasToken(l.request)}, response, s.config.Region)
-		s.meter.tallyOf(l.request).observe(response.GetError().GetCode(), by, s.now().Sub(began))
+		p := pass{tally: s.meter.tallyOf(l.request), hasToken: hasToken(l.request)}
+		p.trace = requestTrace{id: l.id, tenant: l.request.Tenant()}
+		now := s.now()
+		p.tally.observe(response.GetError().GetCode(), journeyOf(&p, response, s.config.Region), now.Sub(began))
+		s.conclude(l.caller, &p, response, now.Sub(l.arrived))
 		deliver(response)
 		a.delivered = true
 	}

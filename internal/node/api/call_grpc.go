@@ -40,6 +40,9 @@ type grpcCall struct {
 	claim func() bool
 	// unfrozenPeriod is the earliest in which it may have been sent.
 	unfrozenPeriod *conn.UnfrozenPeriod
+	// These belong to its handler. The traceparent is empty unless it is sampled.
+	id          pb.RequestID
+	traceparent string
 
 	// These are guarded by the connection's lock.
 	bytes  int // its own, and those of its answers that gRPC has yet to send

@@ -307,7 +307,7 @@ func (e *exchange) admitOne(passes []pass, caller *pb.Credential, encoded []byte
 }
 
 func (e *exchange) refuseAdmission(p pass, refusal *pb.Error) {
-	p.tally.count(refusal.Code)
+	e.server.refuseUnadmitted(nil, &p, refusal, 0)
 	e.refuse(p.id, refusal)
 }
 

@@ -57,6 +57,7 @@ const (
 	levelField     = 9
 	gatewayField   = 10
 	noNodesField   = 11
+	tracesField    = 20
 )
 
 func (p *parcel) advise(readGap, writeGap time.Duration, behind []uint32) *parcel {
@@ -72,6 +73,7 @@ func (p *parcel) advise(readGap, writeGap time.Duration, behind []uint32) *parce
 func (p *parcel) from(server *Config) *parcel {
 	p.addNumber(regionField, uint64(server.Region))
 	p.addNumber(levelField, uint64(release.Newest))
+	p.addNumber(tracesField, 1)
 	if server.Upstream != nil {
 		p.addNumber(gatewayField, 1)
 	}

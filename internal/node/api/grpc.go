@@ -21,6 +21,7 @@ import (
 	"tidewell.dev/homeport/internal/frames"
 	"tidewell.dev/homeport/internal/limits"
 	"tidewell.dev/homeport/internal/node/api/conn"
+	"tidewell.dev/homeport/internal/node/api/tracing"
 	"tidewell.dev/homeport/internal/node/api/validate"
 	"tidewell.dev/homeport/internal/node/auth"
 	pb "tidewell.dev/homeport/proto/homeportv1"
@@ -38,6 +39,8 @@ const (
 	// So many goroutines serve one call after another, and any further call gets its own.
 	// A new one must grow its stack.
 	callWorkers = 128
+	// envelopeBytes has room for the tags and the id around a unary call's message.
+	envelopeBytes = 20
 )
 
 func (s *Server) newGRPC() *grpc.Server {
@@ -106,6 +109,7 @@ func (s *Server) tap(ctx context.Context, call *tap.Info) (context.Context, erro
 	if err != nil {
 		return nil, err
 	}
+	connectionOf(ctx).newest.traceparent = tracing.Of(call.Header[tracing.Header])
 	connectionOf(ctx).closeAfterFreeze()
 	bytes := grpcCallBytes
 	if call.FullMethodName == pb.Homeport_Exchange_FullMethodName {
@@ -192,6 +196,7 @@ func (s *Server) callOverGRPC(
 	ctx context.Context, field protoreflect.FieldDescriptor, body []byte, received bool, deliver func(*pb.Response),
 ) {
 	call := callOf(ctx)
+	call.id = cmp.Or(call.id, pb.NewRequestID())
 	from := call.from.raw
 	size, turn := len(body), from.NewTurn()
 	if !from.Begin(turn) {
@@ -207,7 +212,9 @@ func (s *Server) callOverGRPC(
 		deliver(refusal.Response())
 		return
 	}
-	encoded := protowire.AppendBytes(protowire.AppendTag(nil, field.Number(), protowire.BytesType), body)
+	encoded := make([]byte, 0, len(body)+len(call.traceparent)+envelopeBytes)
+	encoded = protowire.AppendBytes(protowire.AppendTag(encoded, field.Number(), protowire.BytesType), body)
+	encoded = pb.AppendLabels(encoded, call.id, call.traceparent)
 	admit := func() (pass, *pb.Error) {
 		p, refusal := s.admitEncoded(caller, encoded)
 		if refusal == nil && isLongPoll(p.request) && !call.mayLast() {
@@ -218,7 +225,7 @@ func (s *Server) callOverGRPC(
 	}
 	s.call(ctx, lone{
 		caller: caller, from: from, turn: turn, request: s.decodeIfRead(encoded), bytes: size, admit: admit, consumed: func() { encoded = nil },
-		unfrozenPeriod: call.unfrozenPeriod, overdue: received && from.Overdue(call.lastArrival()),
+		id: call.id, unfrozenPeriod: call.unfrozenPeriod, overdue: received && from.Overdue(call.lastArrival()),
 	}, deliver)
 }
 
@@ -232,14 +239,28 @@ func (s *Server) unaryAnswer(ctx context.Context, response *pb.Response) (any, e
 		_ = grpc.SetHeader(ctx, metadata.Pairs("homeport-unconfirmed", "true")) // Fails only if the caller has left.
 	}
 	if refusal := response.GetError(); refusal != nil {
-		return nil, statusOf(refusal)
+		return nil, refuseCall(ctx, refusal)
 	}
 	to, body := connectionOf(ctx).raw, response.Message().(encodable)
 	size := body.SizeVT()
 	if size >= bulkyAnswer && to.Crowded() {
-		return nil, statusOf(errNoMemory)
+		return nil, refuseCall(ctx, errNoMemory)
 	}
+	_ = grpc.SetHeader(ctx, callOf(ctx).idMetadata()) // As above.
 	p := newParcel(to)
 	p.encode(body, size)
 	return p.handOver().buffer(callOf(ctx)), nil
+}
+
+// refuseCall gives the request's id in the trailers. A header would keep a stock client from retrying.
+func refuseCall(ctx context.Context, refusal *pb.Error) error {
+	call := callOf(ctx)
+	_ = grpc.SetTrailer(ctx, call.idMetadata()) // Fails only if the caller has left.
+	refusal = refusal.CloneVT()
+	refusal.RequestId = call.id.String()
+	return statusOf(refusal)
+}
+
+func (call *grpcCall) idMetadata() metadata.MD {
+	return metadata.MD{"homeport-request-id": {call.id.String()}}
 }

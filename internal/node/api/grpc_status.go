@@ -37,6 +37,10 @@ var statuses = map[pb.Code]codes.Code{
 
 // statusOf returns a refusal as a gRPC status, which has the refusal itself among its details.
 func statusOf(refusal *pb.Error) error {
+	if refusal.RequestId == "" { // It was turned away before it had one.
+		refusal = refusal.CloneVT()
+		refusal.RequestId = pb.NewRequestID().String()
+	}
 	refusal = abridged(refusal)
 	plain := status.New(cmp.Or(statuses[refusal.Code], codes.Internal), refusal.Error())
 	detailed, err := plain.WithDetails(refusal)

@@ -2,7 +2,6 @@ package api
 
 import (
 	"bytes"
-	"context"
 	"log/slog"
 	"net/http"
 	"strconv"
@@ -13,6 +12,7 @@ import (
 	"tidewell.dev/homeport/internal/limits"
 	"tidewell.dev/homeport/internal/node/api/conn"
 	"tidewell.dev/homeport/internal/node/api/rest"
+	"tidewell.dev/homeport/internal/node/api/tracing"
 	"tidewell.dev/homeport/internal/node/auth"
 	"tidewell.dev/homeport/internal/node/console"
 	pb "tidewell.dev/homeport/proto/homeportv1"
@@ -25,7 +25,10 @@ func (s *Server) newHTTP() *http.Server {
 	}
 	return conn.Gated(&http.Server{
 		Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-			if s.withdrawn.Load() || s.revocationOf(conn.HTTPConnectionOf(r.Context()).Raw) != nil {
+			c := conn.HTTPConnectionOf(r.Context())
+			c.RequestID = pb.NewRequestID()
+			w.Header()[rest.RequestIDHeader] = []string{c.RequestID.String()}
+			if s.withdrawn.Load() || s.revocationOf(c.Raw) != nil {
 				w.Header().Set("Connection", "close")
 			}
 			if r.URL.Path == "/healthz" {
@@ -92,8 +95,11 @@ func (s overHTTP) Identify(r *http.Request) (*pb.Credential, *pb.Error) {
 	return caller, refusal
 }
 
-func (s overHTTP) Call(ctx context.Context, caller *pb.Credential, request *pb.Request, deliver func(*pb.Response)) {
-	c, size := conn.HTTPConnectionOf(ctx), request.SizeVT()
+func (s overHTTP) Call(r *http.Request, caller *pb.Credential, request *pb.Request, deliver func(*pb.Response)) {
+	ctx := r.Context()
+	c := conn.HTTPConnectionOf(ctx)
+	label(request, c, r)
+	size := request.SizeVT()
 	if request.Writes() {
 		var stop func()
 		ctx, stop = c.Raw.UntilHangUp(ctx)
@@ -102,10 +108,16 @@ func (s overHTTP) Call(ctx context.Context, caller *pb.Credential, request *pb.R
 	admit := func() (pass, *pb.Error) { return s.admit(caller, request, size) }
 	s.call(ctx, lone{
 		caller: caller, from: c.Raw, turn: c.Raw.Turn, request: request, bytes: size, admit: admit, consumed: c.Consumed,
-		overdue: c.Raw.Overdue(c.Raw.LastArrival()),
+		overdue: c.Raw.Overdue(c.Raw.LastArrival()), id: c.RequestID,
 	}, deliver)
 }
 
-func (s overHTTP) Refused(request *pb.Request, refusal *pb.Error) {
-	s.meter.tallyOf(request).count(refusal.Code)
+func (s overHTTP) Refused(r *http.Request, caller *pb.Credential, request *pb.Request, refusal *pb.Error) {
+	label(request, conn.HTTPConnectionOf(r.Context()), r)
+	s.refuseUnadmitted(caller, &pass{tally: s.meter.tallyOf(request), trace: s.traceOf(request)}, refusal, 0)
+}
+
+func label(request *pb.Request, c *conn.HTTPConnection, r *http.Request) {
+	request.RequestId = uint64(c.RequestID)
+	request.Traceparent = tracing.Of(r.Header["Traceparent"])
 }

@@ -81,7 +81,7 @@ func startGateway(t testing.TB, upstream scriptedUpstream, isLean bool) (*Server
 // echoing answers with the request that it was given, so that two servers' answers differ if they understood it differently.
 func echoing() *script {
 	return answering(func(request *pb.Request) *pb.Response {
-		request.Id = 0
+		request.Id, request.RequestId = 0, 0
 		heard := fmt.Sprintf("%x", must(request.MarshalVT()))
 		switch {
 		case request.GetGet().GetKey() == "large":
@@ -97,7 +97,7 @@ func echoing() *script {
 
 var padding = bytes.Repeat([]byte("padding\r\n"), 150_000)
 
-// converse sends bytes in two pieces and then nonsense that ends the connection, and describes the answers, without their dates.
+// converse sends bytes in two pieces and then nonsense that ends the connection, and describes the answers, without their dates and ids.
 func converse(address string, sent []byte, split int) (answers []string) {
 	conn := must(net.Dial("tcp", address))
 	defer conn.Close()
@@ -113,8 +113,10 @@ func converse(address string, sent []byte, split int) (answers []string) {
 			return answers
 		}
 		body, _ := io.ReadAll(answer.Body)
-		if answer.Header.Get("Date") != "" {
-			answer.Header.Set("Date", "today")
+		for _, name := range []string{"Date", "Homeport-Request-Id"} {
+			if answer.Header.Get(name) != "" {
+				answer.Header.Set(name, "its own")
+			}
 		}
 		answers = append(answers, fmt.Sprint(answer.Proto, answer.Status, answer.Close, answer.Header, string(body)))
 	}

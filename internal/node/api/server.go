@@ -42,6 +42,7 @@ import (
 	"tidewell.dev/homeport/internal/node/api/conn"
 	"tidewell.dev/homeport/internal/node/api/gate"
 	"tidewell.dev/homeport/internal/node/api/lean"
+	"tidewell.dev/homeport/internal/node/api/tracing"
 	"tidewell.dev/homeport/internal/node/auth"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
@@ -103,6 +104,7 @@ type Server struct {
 	prefetcher       Prefetcher // likewise
 	keyring          *auth.Keyring
 	meter            *meter
+	tracer           *tracing.Tracer
 	thaw             conn.Thaw
 	readers, writers *activeStreams
 	started          time.Time
@@ -157,6 +159,7 @@ func New(config Config) *Server {
 		config: config, keyring: auth.NewKeyring(config.Backend, config.AdminToken), meter: newMeter(config.Registry), started: time.Now(),
 		memory: quota.NewMemory(config.MemoryBytes), operatorMemory: quota.NewMemory(operatorBytes),
 		memoryLines: newMemoryLines(),
+		tracer:      tracing.New(tracing.Config{Node: config.Node, Region: config.Region, Log: config.Log, Registry: config.Registry}),
 	}
 	if config.Upstream == nil {
 		s.reader, _ = config.Backend.(Reader)
@@ -204,6 +207,7 @@ func (s *Server) ServeGRPCOn(listener net.Listener) error {
 // Shutdown refuses new requests and lets those under way finish, until the context ends. Call it once.
 func (s *Server) Shutdown(ctx context.Context) {
 	defer s.store.Lock() // Turns may be reading a store that is about to close.
+	defer s.tracer.Close()
 	s.drain()
 	defer s.stop()
 	defer context.AfterFunc(ctx, s.stop)()

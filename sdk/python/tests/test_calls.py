@@ -43,6 +43,7 @@ def test_a_commit_is_made_once_and_says_what_failed(db: Client, tenant: str) -> 
     error = pickle.loads(pickle.dumps(refused.value))
     assert [(op["key"], op["reason"]) for op in error.failed] == [("stock", "min"), ("order", "etag")]
     assert not error.outcome_unknown
+    assert len(error.request_id) == 16
 
 
 @pytest.mark.parametrize(

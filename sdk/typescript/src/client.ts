@@ -482,6 +482,7 @@ function accepted(answer: Answer, options: o.ViewOptions): Answer {
   if (answer.unconfirmed && !cutOff(answer) && !options.acceptUnconfirmed) {
     const detail = `${answer.answerer} may have been taken over, and no other region has answered`;
     error = new UnconfirmedError(detail, error && { cause: error });
+    error.requestId = answer.reply.headers["homeport-request-id"];
   }
   if (error === undefined) return answer;
   error.unconfirmed = answer.unconfirmed;

@@ -15,6 +15,8 @@ export class HomeportError extends Error {
   outcomeUnknown = false;
   /** The write's key. Repeat the write with it, within the hour, to have it made exactly once. */
   idempotencyKey: string | undefined;
+  /** Finds the refused attempt in the servers' logs and spans. It is undefined if no node has answered. */
+  requestId: string | undefined;
   /** The refusal came from a region that may have been taken over. */
   unconfirmed = false;
 

@@ -233,6 +233,7 @@ class Call {
     if (reply.status < 300) return new Answer(reply, undefined, region);
     const problem = decode(reply.body) as api.Problem;
     const error = fromProblem(problem);
+    error.requestId = reply.headers["homeport-request-id"];
     if (passing.has(error.code)) return { error, fromNode: true, mayBeApplied: problem.outcome === "unknown" };
     this.#mayBeApplied ||= problem.outcome === "unknown";
     return new Answer(reply, error, region);

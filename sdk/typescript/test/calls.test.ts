@@ -38,6 +38,7 @@ test("a record is saved, changed and deleted", async () => {
   await db.put(tenant, "nothing", null);
   await db.delete(tenant, "order-1");
   await assert.rejects(db.get(tenant, "order-1"), homeport.NotFoundError);
+  await assert.rejects(db.get(tenant, "order-1"), { requestId: /^[0-9a-f]{16}$/ });
   const [deleted, nothing] = await db.getMany(tenant, ["order-1", "nothing"]);
   assert.deepEqual([deleted, nothing?.value], [undefined, null]);
   assert.equal((await db.tenant(tenant)).records, 1);

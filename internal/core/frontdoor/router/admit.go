@@ -38,6 +38,7 @@ func (w *writer) admit(j *job, s *shard.Shard) {
 		tenant = "its creations"
 	}
 	cost := admission.CostOf(len(request.GetCommit().GetOps()), j.size)
+	w.jobs.enter(j, stageAdmission)
 	c := &candidate{writer: w, job: j, shard: s, checked: true}
 	w.admission.Write(j.Actor, tenant, cost, j.deadline, c)
 	c.checked = false

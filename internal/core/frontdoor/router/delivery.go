@@ -40,6 +40,7 @@ func (w *writer) acknowledgeOnceDelivered(j *job, s *shard.Shard, result shard.R
 		w.jobs.refuse(j, refusal)
 		return
 	}
+	w.jobs.enter(j, stageDelivery)
 	delivery := &routerpb.Delivery{
 		Term: uint64(result.Term), Origin: entry.Origin, Offset: entry.Offset, Incarnation: entry.Incarnation,
 		Afresh: asked == inBoth,

@@ -48,6 +48,7 @@ func (r *reader) betterAtLeader(j *job, s *shard.Shard) bool {
 
 // await parks a read until its entry is applied, or its wait is over.
 func (r *reader) await(j *job, s *shard.Shard, until machine.Instant) {
+	r.jobs.enter(j, stageToken)
 	p := &parked{job: j, awaited: reads.AwaitedBy(j.GetRequest())}
 	r.early[s.ID] = append(r.early[s.ID], p)
 	if p.awaited.IsWriteOf(r.region) { // One of the other region's waits for the link, which takes longer than a lump.

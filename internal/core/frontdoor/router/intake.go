@@ -79,6 +79,9 @@ func (r *Router) takeIn(actor string, batch []intake, posted machine.Instant) {
 // had waited for a frozen loop would look new.
 func (r *Router) begin(actor string, in intake, now machine.Instant, waited time.Duration) {
 	request, writes := in.request, in.request.Writes()
+	if request.Traceparent != "" && !r.jobs.sharesTimelines() {
+		request.Traceparent = ""
+	}
 	switch tooNew := r.refusesAtThisLevel(request); {
 	case tooNew != nil:
 		in.respond(tooNew.Response())

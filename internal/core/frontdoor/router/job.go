@@ -7,6 +7,7 @@ import (
 	"tidewell.dev/homeport/internal/core/frontdoor/quota"
 	"tidewell.dev/homeport/internal/core/frontdoor/router/routerpb"
 	"tidewell.dev/homeport/internal/core/raft/replica"
+	"tidewell.dev/homeport/internal/core/region/directory"
 	"tidewell.dev/homeport/internal/core/region/lease"
 	"tidewell.dev/homeport/internal/core/shard"
 	"tidewell.dev/homeport/internal/core/shard/apply"
@@ -42,7 +43,8 @@ type job struct {
 	began, deadline    machine.Instant
 	timeout            *machine.Deadline
 	// intake is how long a prepared commit took to reach the loop.
-	intake time.Duration
+	intake   time.Duration
+	timeline timeline
 	// size is that of its request, encoded.
 	size int
 	// A job has one of these: reply if a node or the directory asks, and respond if a client does.
@@ -157,6 +159,7 @@ type dispatcher struct {
 	m         machine.Machine
 	deadlines *machine.Deadlines
 	lease     lease.Holder
+	directory *directory.Service
 
 	local       *localReplicas
 	fence       *fence
@@ -212,6 +215,7 @@ func (j *job) weigh() {
 
 func (d *dispatcher) start(j *job, maxWait time.Duration) {
 	j.began = d.m.Now()
+	j.beginTimeline()
 	if j.source != client {
 		j.weigh()
 	}
@@ -325,6 +329,7 @@ func (d *dispatcher) end(j *job, response *pb.Response) {
 	if !j.changes() && j.source == client && !j.GetRequest().Traits().Has(pb.AtOwner) { // That one's owner had a lease.
 		response.Unconfirmed = response.Unconfirmed || d.fence.Unconfirmed()
 	}
+	d.endTimeline(j, response)
 	if j.counted {
 		d.openChanges--
 	}

@@ -43,6 +43,7 @@ func (r *relay) pass(j *job, local *shard.Shard, why *pb.Response) {
 		r.awaitLeader(j, local)
 		return
 	}
+	r.jobs.enter(j, stageRelay)
 	if j.GetRequest() == nil || j.isOrder() { // Only an admin can cause these.
 		r.ask(j, local, to)
 		return

@@ -216,6 +216,7 @@ func (r *reader) considerUnfit(j *job, s *shard.Shard, refusal *pb.Response) {
 
 // queueRead makes a job's read.
 func (r *reader) queueRead(j *job, s *shard.Shard) {
+	r.jobs.enter(j, stageRead)
 	request, found := j.GetRequest(), &finding{}
 	if request.GetShardChanges() != nil {
 		found.completeAt = r.completeAt(s)

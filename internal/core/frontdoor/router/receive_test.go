@@ -21,6 +21,7 @@ func TestALargeWriteThatFindsNoMemoryGoesBackToWaitAtItsSender(t *testing.T) {
 		j := clientJob(0, "shop", &pb.Request{Body: &pb.Request_Commit{Commit: commit}}, nil)
 		var answer *routerpb.Answer
 		j.source, j.reply = remoteRegion, func(a *routerpb.Answer) { answer = a }
+		j.began = m.Now()
 		d.receive(j)
 		if answer.GetResponse().GetError().GetCode() != pb.Code_CODE_OVERLOADED || answer.GetDeclined() != waits {
 			t.Errorf("a write of %d bytes got %v", size, answer)

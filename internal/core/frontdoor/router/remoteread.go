@@ -138,6 +138,7 @@ func (r *remoteReads) askRemote(j *job, why *pb.Response, ended func(*routerpb.A
 	j.remoteReplica++
 	j.fallback = why
 	j.remoteHops++
+	r.jobs.enter(j, stageCrossing)
 	r.out.Charge(weight)
 	r.line.AskInTurn(to, j.account, q, r.m.Now().Add(remoteTimeout), func(a *routerpb.Answer) {
 		r.out.Release(weight)

@@ -127,7 +127,7 @@ func New(m machine.Machine, shards int, parts Parts) *Router {
 	}
 
 	r.jobs = dispatcher{
-		m: m, deadlines: deadlines, lease: r.Lease,
+		m: m, deadlines: deadlines, lease: r.Lease, directory: r.Directory,
 		local: &r.local, fence: &r.fence, peers: &r.peers, reads: &r.reads, reader: &r.reader, writer: &r.writer, orderRunner: &r.orderRunner,
 		stepQueue: stepQueue{m: m, waiting: quota.Queue[func()]{Usage: r.Usage}}, pauses: map[uint32]*pause{}, passedMemory: quota.NewMemory(passedBytes),
 	}

@@ -18,6 +18,7 @@ func TestAPassedJobIsChargedForAsLongAsItIsInAQueue(t *testing.T) {
 		line := call.NewLine(m, machine.TopicCall, func(machine.Sender, *routerpb.Question, func(*routerpb.Answer)) {})
 		j := clientJob(0, "shop", &pb.Request{Body: &pb.Request_Get{Get: &pb.GetRequest{Tenant: "acme"}}}, nil)
 		j.source, j.asker, j.reply = nearNode, asker{line: line}, func(*routerpb.Answer) {}
+		j.began = m.Now()
 		if d.receive(j); queue == "the reads'" {
 			d.stepQueue.waiting.Pop(j.account)
 			(&reader{reads: d.reads}).queueRead(j, nil)

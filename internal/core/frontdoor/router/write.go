@@ -142,6 +142,7 @@ func (w *writer) cross(j *job, s *shard.Shard, epoch uint64) {
 		write.Deadline = j.untilExpiry(write.Deadline.Add(extra - limits.RemoteWriteWait))
 	}
 	j.out = true
+	w.jobs.enter(j, stageCrossing)
 	w.mirror.Forward(s.ID, write, func(o mirror.RemoteOutcome) {
 		switch j.out = false; {
 		case request.GetCreateTenant() != nil && (o.Response.GetCreateTenant() != nil || o.Response.GetError().GetCode() == pb.Code_CODE_CONFLICT):
@@ -247,6 +248,7 @@ func (w *writer) mayBeArriving(j *job, s *shard.Shard, report *pb.ShardStatus) b
 
 // propose replicates the job as a command, and calls ended once that is applied or given up.
 func (w *writer) propose(j *job, s *shard.Shard, ended func(shard.Result)) {
+	w.jobs.enter(j, stageCommit)
 	j.out, j.lapses, j.forgottenTerm = true, w.lease.Lapses(), s.ShardState().ForgottenTerm
 	done := func(result shard.Result) {
 		ended(result)

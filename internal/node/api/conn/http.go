@@ -12,6 +12,7 @@ import (
 	"sync"
 
 	"tidewell.dev/homeport/internal/limits"
+	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
 const (
@@ -45,6 +46,8 @@ func requestBytes(r *http.Request) int {
 type HTTPConnection struct {
 	net.Conn
 	Raw *Connection
+	// RequestID is that of the request being served, and belongs to the handler.
+	RequestID pb.RequestID
 
 	mu                sync.Mutex
 	lastRead, headers int // bytes in memory

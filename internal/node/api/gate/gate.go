@@ -161,6 +161,7 @@ type Turn struct {
 	// Most calls of Begin and End have nothing to do, and see that without a lock.
 	running   atomic.Bool
 	paidUntil atomic.Int64 // a machine.Instant
+	waited    atomic.Int64 // for its slot, when it last began
 
 	// mu is taken before the gate's lock, and both are held to change these.
 	// So a turn can be paid for outside the gate's.
@@ -220,13 +221,16 @@ func (t *Turn) Begin(kind Kind, account quota.Account) bool {
 		return true
 	}
 	if t.tryBegin(kind, account) {
+		t.waited.Store(0)
 		if !t.gate.wide.Load() && t.gate.crowded() {
 			runtime.Gosched()
 		}
 		return true
 	}
+	queuedAt := t.gate.now()
 	select {
 	case <-t.granted:
+		t.waited.Store(max(0, t.paidUntil.Load()-int64(queuedAt)))
 		if t.gate.crowded() || t.gate.turnsAreLong() {
 			runtime.Gosched()
 		}
@@ -236,6 +240,9 @@ func (t *Turn) Begin(kind Kind, account quota.Account) bool {
 		return false
 	}
 }
+
+// Waited returns how long the turn queued for a slot, when it last began.
+func (t *Turn) Waited() time.Duration { return time.Duration(t.waited.Load()) }
 
 func (t *Turn) abandon() {
 	t.gate.mu.Lock()

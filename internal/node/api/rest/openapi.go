@@ -26,7 +26,8 @@ func OpenAPI() []byte {
 		Info: &huma.Info{Title: "Homeport", Version: "1",
 			Description: "JSON records of many tenants, each written in one region and read in both. " +
 				"Any node answers for its region. A request with the header `Homeport-Cluster: NAME` is answered 421 " +
-				"by a node of any other cluster."},
+				"by a node of any other cluster. Every answer has the header `Homeport-Request-Id`, and every request " +
+				"may have W3C's `traceparent`."},
 		Components: &huma.Components{
 			Schemas:         schemas,
 			SecuritySchemes: map[string]*huma.SecurityScheme{"bearer": {Type: "http", Scheme: "bearer"}},

@@ -6,7 +6,6 @@
 package rest
 
 import (
-	"context"
 	"net/http"
 	"net/http/pprof"
 	"path"
@@ -28,9 +27,9 @@ type Node interface {
 	// Identify returns the credential in a request's Authorization header.
 	Identify(*http.Request) (*pb.Credential, *pb.Error)
 	// Call serves a request, and calls deliver once before it returns.
-	Call(ctx context.Context, caller *pb.Credential, request *pb.Request, deliver func(*pb.Response))
+	Call(r *http.Request, caller *pb.Credential, request *pb.Request, deliver func(*pb.Response))
 	// Refused is told of a request that cannot be given to Call.
-	Refused(request *pb.Request, refusal *pb.Error)
+	Refused(r *http.Request, caller *pb.Credential, request *pb.Request, refusal *pb.Error)
 	// Unready is what /readyz says, or nil.
 	Unready() *pb.Error
 }
@@ -157,7 +156,7 @@ func (s server) profiles(handler http.HandlerFunc) http.HandlerFunc {
 		}
 		// A gateway may remember a token that has been revoked, and no node sees this request. So one is asked.
 		refusal := pb.Errorf(pb.Code_CODE_FORBIDDEN, "this needs an admin's token")
-		s.node.Call(r.Context(), caller, whoAmI(nil), func(response *pb.Response) {
+		s.node.Call(r, caller, whoAmI(nil), func(response *pb.Response) {
 			if response.GetError() != nil || response.GetCaller().GetRole() == auth.Admin {
 				refusal = response.GetError()
 			}
@@ -194,11 +193,11 @@ func (s server) serve(route *route) http.HandlerFunc {
 		}
 		request := route.request(in)
 		if in.refusal != nil {
-			s.node.Refused(request, in.refusal)
+			s.node.Refused(r, caller, request, in.refusal)
 			refuse(w, r, in.refusal)
 			return
 		}
-		s.node.Call(r.Context(), caller, request, func(response *pb.Response) {
+		s.node.Call(r, caller, request, func(response *pb.Response) {
 			if response.Unconfirmed {
 				response.MarkBody()
 				w.Header().Set(unconfirmedHeader, "true")

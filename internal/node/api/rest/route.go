@@ -52,6 +52,9 @@ func ok(s shape) map[int]shape { return map[int]shape{http.StatusOK: s} }
 
 type parameter = huma.Param
 
+// RequestIDHeader is on every answer.
+const RequestIDHeader = "Homeport-Request-Id"
+
 const (
 	tokenHeader       = "Homeport-Token"
 	epochHeader       = "Homeport-Epoch"

@@ -452,6 +452,7 @@ def _accepted(answer: Answer, options: Options) -> Answer:
     undone = answer.error is not None and answer.error.code in ("stranded", "lost")
     if answer.unconfirmed and not undone and not options.get("accept_unconfirmed"):
         error = UnconfirmedError(f"{answer.answerer} may have been taken over, and no other region has answered")
+        error.request_id = answer.reply.headers.get("homeport-request-id")
         error.unconfirmed = True
         raise error from answer.error
     if answer.error:

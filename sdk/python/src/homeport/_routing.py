@@ -224,6 +224,7 @@ class _Call:
         if reply.status < 300:
             return Answer(reply, None, region)
         error = from_problem(_json.decode(reply.body))
+        error.request_id = reply.headers.get("homeport-request-id")
         unknown = error.problem.get("outcome") == "unknown"
         if error.code in PASSING:
             return _Miss(error, from_node=True, may_be_applied=unknown)

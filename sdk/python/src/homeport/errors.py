@@ -24,6 +24,8 @@ class HomeportError(Exception):
         """Some attempt at the write may have been applied, or may yet be. That can be so with any code."""
         self.idempotency_key: str | None = None
         """The write's key. Repeat the write with it, within the hour, to have it made exactly once."""
+        self.request_id: str | None = None
+        """Finds the refused attempt in the servers' logs and spans. It is None if no node has answered."""
         self.unconfirmed = False
         """The refusal came from a region that may have been taken over."""
 
