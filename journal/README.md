@@ -38,6 +38,7 @@ sketch that we began from, and *the peak* is [benchmarks/workloads/peak.json](..
 - [One write, one fate](decisions/one-write-one-fate.md): replays and discards across successive takeovers, and a stranded write that came back
 - [Safe writes](decisions/safe-writes.md): one rule for the feed, for callers, and for creations and quotas
 - [Indexes](decisions/indexes.md): rows in the write's own entry, and why they are no hidden records
+- [Expiry](decisions/expiry.md): a sweep by the leader, the second latest calendar, and why a stranded one is not filed
 - [Dividing package shard](decisions/dividing-shard.md): five packages by type, and how a move was shown to change nothing
 - [Numbers](decisions/numbers.md): why a sequence gives no number twice, with nothing to do at a takeover, and where that ends
 - [Latest and snapshot reads](decisions/latest-and-snapshot-reads.md): three checks at the owner, and a moment in the cursor

@@ -6,6 +6,8 @@ Run `make demo`, then this, and type:
 
     stock oysters 100               a delivery
     order oysters=3 lemons=2        all the lines or none
+    cart ann oysters=3              keeps lines for half an hour, and takes no goods
+    checkout ann                    orders them
     cancel ID                       puts an open order's goods back
     show                            all the records, as of one moment
 
@@ -26,6 +28,7 @@ back twice. docs/guides/orders.md explains these choices.
 
 import argparse
 import collections
+import contextlib
 import functools
 import http.client
 import json
@@ -39,6 +42,7 @@ import urllib.request
 import uuid
 
 PATIENCE = 60  # seconds; a failover takes about six
+CART_LASTS = 30 * 60  # seconds
 PASSING = 429, 503  # statuses that a retry may end
 CUT_OFF = {
     "stranded": "A failover has cut off your last changes. They come back when the ledger is replayed.",
@@ -129,11 +133,22 @@ def change_stock(item, by):
     return {"add": f"stock:{item}", "path": "/n", "by": by, "min": 0}
 
 
+def count_lines(typed):
+    lines = collections.Counter()
+    for line in typed:
+        item, count = line.split("=")
+        if int(count) < 1:
+            raise ValueError("a line must be for at least one")
+        lines[item] += int(count)
+    return lines
+
+
 class Shop:
     """One merchant's records. An item's name is any text.
 
     stock:ITEM    {"n": 97}
     order:ID      {"status": "open", "lines": {ITEM: 3}, "no": 1042}
+    cart:BUYER    {"lines": {ITEM: 3}, "until": 1800000000}, which Homeport deletes after that time
     """
 
     def __init__(self, homeport, tenant):
@@ -149,7 +164,7 @@ class Shop:
         headers = {"Idempotency-Key": str(uuid.uuid4()), **(headers or {})}
         saved = self.homeport.send("POST", self.path + "/commits", {"ops": ops}, headers)
         self.token = saved["token"]
-        return saved["results"]
+        return saved.get("results")
 
     def stock(self, item, count):
         try:
@@ -172,13 +187,31 @@ class Shop:
         except Undecided:
             pass  # It adds no goods, and the delivery is about to show whether the record is there.
 
+    def latest(self, key):
+        """Another till may have just written the record."""
+        return self.homeport.send("GET", f"{self.path}/records/{urllib.parse.quote(key, safe='')}?latest=true")
+
+    def cart(self, buyer, first, *others):
+        """Defines the index only if it is missing, since a cut refuses that."""
+        cart = {"lines": count_lines([first, *others]), "until": int(time.time()) + CART_LASTS}
+        if not any(index["name"] == "carts" for index in self.homeport.send("GET", self.path + "/indexes")["items"]):
+            expiry = {"prefix": "cart:", "fields": ["/until"], "expire": True}
+            self.homeport.send("PUT", self.path + "/indexes/carts", expiry)
+        self.commit([{"put": f"cart:{buyer}", "value": cart}])
+        return f"The cart of {buyer} is kept for {CART_LASTS // 60} minutes."
+
+    def checkout(self, buyer):
+        """Deletes the cart apart from the order. If they were stranded together, its expiry would hold up the replay."""
+        answer = self.place(self.latest(f"cart:{buyer}")["lines"])
+        if answer.startswith("Placed"):
+            with contextlib.suppress(Refused, Undecided):  # It will expire anyway.
+                self.commit([{"delete": f"cart:{buyer}"}])
+        return answer
+
     def order(self, first, *others):
-        lines = collections.Counter()
-        for line in first, *others:
-            item, count = line.split("=")
-            if int(count) < 1:
-                raise ValueError("a line must be for at least one")
-            lines[item] += int(count)
+        return self.place(count_lines([first, *others]))
+
+    def place(self, lines):
         name = uuid.uuid4().hex[:16]
         ops = [change_stock(item, -count) for item, count in lines.items()]
         ops.append({"put": f"order:{name}", "value": {"status": "open", "lines": lines}, "if_none_match": "*"})
@@ -193,9 +226,8 @@ class Shop:
         return f"Placed {name} as number {results[-1]['value']}, which leaves {left}."
 
     def cancel(self, name):
-        """Another till may have just placed the order, so this reads the latest. Only the status needs a guard."""
-        key = urllib.parse.quote(f"order:{name}", safe="")
-        lines = self.homeport.send("GET", f"{self.path}/records/{key}?latest=true")["lines"]
+        """Only the status needs a guard."""
+        lines = self.latest(f"order:{name}")["lines"]
         close = {"merge": f"order:{name}", "value": {"status": "cancelled"}, "if": {"/status": "open"}}
         self.commit([close] + [change_stock(item, count) for item, count in lines.items()])
         return f"Cancelled {name}."
@@ -230,7 +262,8 @@ def main():
 
     shop = Shop(Homeport(args.cluster, args.region), args.tenant)
     shop.open()
-    commands = {"stock": shop.stock, "order": shop.order, "cancel": shop.cancel, "show": shop.show}
+    commands = {"stock": shop.stock, "order": shop.order, "cancel": shop.cancel, "show": shop.show,
+                "cart": shop.cart, "checkout": shop.checkout}
     for command, *words in filter(None, map(str.split, sys.stdin)):
         try:
             answer = commands[command](*words)
@@ -239,7 +272,7 @@ def main():
         except Undecided as doubt:
             answer = f"That may have been done, or may yet be. Ask the merchant before you repeat it. ({doubt})"
         except (KeyError, TypeError, ValueError):
-            answer = "Type: stock ITEM COUNT, order ITEM=COUNT ..., cancel ID, or show."
+            answer = "Type: stock ITEM COUNT, order ITEM=COUNT ..., cart BUYER ITEM=COUNT ..., checkout BUYER, cancel ID, or show."
         print(answer, flush=True)
 
 

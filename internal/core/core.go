@@ -74,6 +74,7 @@ type Config struct {
 	LongestTick        time.Duration
 	FilterDelay        time.Duration
 	ActsLarge          bool
+	TellExpiry         func(write *pb.Change, after string)
 
 	Version     string
 	NewestLevel release.Level
@@ -131,7 +132,7 @@ func Start(m machine.Machine, c Config) (*Core, error) {
 	r := router.New(m, c.Shards, router.Parts{
 		Admission: control, Directory: d, Lease: l, Mirror: link, Traffic: c.Traffic, Mismatches: mismatches, PassedBytes: c.PassedBytes,
 		TenantCacheBytes: c.TenantCacheBytes, HandoverBytes: c.HandoverBytes, DefaultMaxBytes: c.DefaultMaxBytes, Usage: &quota.Usage{},
-		StepTenants: c.StepTenants, FilterDelay: c.FilterDelay,
+		StepTenants: c.StepTenants, FilterDelay: c.FilterDelay, TellExpiry: c.TellExpiry,
 	})
 	handicap := func(id replica.GroupID) uint32 {
 		if id == replica.DirectoryGroup && l.MissesWitness() {

@@ -17,6 +17,9 @@ const (
 	orderedString
 )
 
+// BeforeNumbers returns bytes that sort after the form of true, and before that of any number.
+func BeforeNumbers() []byte { return []byte{orderedNegative} }
+
 // IsScalar reports whether the text of a value is that of neither an object nor an array.
 func IsScalar(text []byte) bool { return len(text) > 0 && !objectsAndArrays.has(text[0]) }
 

@@ -30,6 +30,9 @@ func FieldsOf(d *pb.IndexDefinition, picker *edit.Picker) (fields Fields, _ erro
 	if len(d.GetFields()) == 0 || len(d.Fields) > limits.IndexFields {
 		return nil, fmt.Errorf(`"fields" must have 1 to %d JSON Pointers, such as "/status"`, limits.IndexFields)
 	}
+	if d.Expire && len(d.Fields) > 1 {
+		return nil, errors.New(`an index with "expire" must have one field, whose numbers are Unix seconds`)
+	}
 	for _, pointer := range d.Fields {
 		slot, err := picker.Add(pointer)
 		switch {
@@ -85,9 +88,9 @@ func RecordOf(key, value []byte) []byte {
 	return key[bytes.LastIndexByte(key, 0)+1:]
 }
 
-// Same reports whether two definitions give the same rows.
+// Same reports whether two definitions give the same rows, and do the same with them.
 func Same(a, b *pb.IndexDefinition) bool {
-	return a.Prefix == b.Prefix && a.Unique == b.Unique && slices.Equal(a.Fields, b.Fields)
+	return a.Prefix == b.Prefix && a.Unique == b.Unique && a.Expire == b.Expire && slices.Equal(a.Fields, b.Fields)
 }
 
 // Tag is a short hash of a definition. A cursor begins with it, so that it is not taken for one of another index.

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"slices"
+	"strconv"
 	"unicode/utf8"
 
 	"tidewell.dev/homeport/internal/edit"
@@ -60,6 +61,17 @@ func appendValue(to []byte, what string, text []byte) ([]byte, error) {
 		return nil, fmt.Errorf("the exponent of %.100s is too large", text)
 	}
 	return to, nil
+}
+
+// DueAt returns the rows of an index with "expire" whose time has come: those with a number that is not above a time.
+func DueAt(unixSeconds int64) Span {
+	last, _ := edit.AppendOrdered(nil, strconv.AppendInt(nil, unixSeconds, 10)) // It has no exponent.
+	return Span{Start: edit.BeforeNumbers(), End: append(last, 0xff), Fields: 1}
+}
+
+// Has reports whether a row is in the span.
+func (s Span) Has(row []byte) bool {
+	return bytes.Compare(s.Start, row) <= 0 && bytes.Compare(row, s.End) < 0
 }
 
 // From leaves of a span what a later page has. The row is the first that the page shows.

@@ -60,11 +60,7 @@ Those runs came before background work began to follow a cell's spare cores. The
 
 ## What is left
 
-- **Expiry** is not built, and `"expire"` is refused as an unknown field. The sweep is simple: the leader finds tenants whose first row is due, and a step deletes those
-  records as one write, if another voter's calendar agrees and with its tolerance of 30 s taken off. The trap is that a stranded one must stay out of the ledger,
-  though it has a `seq`. `addToFork` takes a branch to begin just before its first *item*, so an unfiled write at its start would put the fork too late, and after rival
-  takeovers a conflict could be missed. A stranded put over such a delete would say `earlier` for ever. And the checker needs every stranded write in the ledger.
-  To file it as an item that is closed and not listed would avoid all three.
+- [Expiry](expiry.md) came later.
 - A query and a build fetch their records from the disk together, as lists do. No cold index has been timed.
 - A write over a lost record holds its shard for as long as the scan of the tenant's indexes takes.
 - An entry with rows that all three replicas lose cannot be rebuilt from its command, as a plain one may be. It takes the way of any other lost entry.

@@ -691,7 +691,9 @@ type IndexDefinition struct {
 	// One to four JSON Pointers (RFC 6901).
 	Fields []string `protobuf:"bytes,2,rep,name=fields,proto3" json:"fields,omitempty"`
 	// A write is refused if two records would then have the same values in all the fields.
-	Unique        bool `protobuf:"varint,3,opt,name=unique,proto3" json:"unique,omitempty"`
+	Unique bool `protobuf:"varint,3,opt,name=unique,proto3" json:"unique,omitempty"`
+	// Only with one field. A number there is a time in Unix seconds, and the record is deleted within a minute after it.
+	Expire        bool `protobuf:"varint,4,opt,name=expire,proto3" json:"expire,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -743,6 +745,13 @@ func (x *IndexDefinition) GetFields() []string {
 func (x *IndexDefinition) GetUnique() bool {
 	if x != nil {
 		return x.Unique
+	}
+	return false
+}
+
+func (x *IndexDefinition) GetExpire() bool {
+	if x != nil {
+		return x.Expire
 	}
 	return false
 }
@@ -806,6 +815,7 @@ type Index struct {
 	Prefix string   `protobuf:"bytes,2,opt,name=prefix,proto3" json:"prefix,omitempty"`
 	Fields []string `protobuf:"bytes,3,rep,name=fields,proto3" json:"fields,omitempty"`
 	Unique bool     `protobuf:"varint,4,opt,name=unique,proto3" json:"unique,omitempty"`
+	Expire bool     `protobuf:"varint,8,opt,name=expire,proto3" json:"expire,omitempty"`
 	// "building", "ready" or "failed".
 	State string `protobuf:"bytes,5,opt,name=state,proto3" json:"state,omitempty"`
 	// If it has failed: why, and up to 20 of the records that are to blame.
@@ -869,6 +879,13 @@ func (x *Index) GetFields() []string {
 func (x *Index) GetUnique() bool {
 	if x != nil {
 		return x.Unique
+	}
+	return false
+}
+
+func (x *Index) GetExpire() bool {
+	if x != nil {
+		return x.Expire
 	}
 	return false
 }
@@ -2962,7 +2979,9 @@ type LogEntry struct {
 	// Of a rejoin: this log's entries after this offset and before the rejoin are stranded.
 	Cut uint64 `protobuf:"varint,11,opt,name=cut,proto3" json:"cut,omitempty"`
 	// Of a write: its tenant has been deleted since, so it has no ops.
-	Erased        bool `protobuf:"varint,12,opt,name=erased,proto3" json:"erased,omitempty"`
+	Erased bool `protobuf:"varint,12,opt,name=erased,proto3" json:"erased,omitempty"`
+	// Of a write: as in a Change. If it is stranded, the ledger does not have it.
+	Expired       bool `protobuf:"varint,13,opt,name=expired,proto3" json:"expired,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3077,6 +3096,13 @@ func (x *LogEntry) GetCut() uint64 {
 func (x *LogEntry) GetErased() bool {
 	if x != nil {
 		return x.Erased
+	}
+	return false
+}
+
+func (x *LogEntry) GetExpired() bool {
+	if x != nil {
+		return x.Expired
 	}
 	return false
 }
@@ -3373,22 +3399,24 @@ const file_homeportv1_data_proto_rawDesc = "" +
 	"\x05epoch\x18\x04 \x01(\x04R\x05epochB\f\n" +
 	"\n" +
 	"_max_bytesB\x12\n" +
-	"\x10_idempotency_key\"Y\n" +
+	"\x10_idempotency_key\"q\n" +
 	"\x0fIndexDefinition\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12\x16\n" +
 	"\x06fields\x18\x02 \x03(\tR\x06fields\x12\x16\n" +
-	"\x06unique\x18\x03 \x01(\bR\x06unique\"^\n" +
+	"\x06unique\x18\x03 \x01(\bR\x06unique\x12\x16\n" +
+	"\x06expire\x18\x04 \x01(\bR\x06expire\"^\n" +
 	"\n" +
 	"NamedIndex\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12<\n" +
 	"\n" +
 	"definition\x18\x02 \x01(\v2\x1c.homeport.v1.IndexDefinitionR\n" +
-	"definition\"\xa5\x01\n" +
+	"definition\"\xbd\x01\n" +
 	"\x05Index\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06prefix\x18\x02 \x01(\tR\x06prefix\x12\x16\n" +
 	"\x06fields\x18\x03 \x03(\tR\x06fields\x12\x16\n" +
-	"\x06unique\x18\x04 \x01(\bR\x06unique\x12\x14\n" +
+	"\x06unique\x18\x04 \x01(\bR\x06unique\x12\x16\n" +
+	"\x06expire\x18\b \x01(\bR\x06expire\x12\x14\n" +
 	"\x05state\x18\x05 \x01(\tR\x05state\x12\x16\n" +
 	"\x06detail\x18\x06 \x01(\tR\x06detail\x12\x12\n" +
 	"\x04keys\x18\a \x03(\tR\x04keys\"G\n" +
@@ -3574,7 +3602,7 @@ const file_homeportv1_data_proto_rawDesc = "" +
 	"\x05items\x18\x01 \x03(\v2\x15.homeport.v1.LogEntryR\x05items\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\x04R\x03end\x12\x12\n" +
 	"\x04mark\x18\x03 \x01(\tR\x04mark\x12 \n" +
-	"\vunconfirmed\x18( \x01(\bR\vunconfirmed\"\xbb\x02\n" +
+	"\vunconfirmed\x18( \x01(\bR\vunconfirmed\"\xd5\x02\n" +
 	"\bLogEntry\x12\x16\n" +
 	"\x06offset\x18\x01 \x01(\x04R\x06offset\x12\x12\n" +
 	"\x04kind\x18\x02 \x01(\tR\x04kind\x12\x1a\n" +
@@ -3588,7 +3616,8 @@ const file_homeportv1_data_proto_rawDesc = "" +
 	"\x04term\x18\n" +
 	" \x01(\x04R\x04term\x12\x10\n" +
 	"\x03cut\x18\v \x01(\x04R\x03cut\x12\x16\n" +
-	"\x06erased\x18\f \x01(\bR\x06erased\"\x0f\n" +
+	"\x06erased\x18\f \x01(\bR\x06erased\x12\x18\n" +
+	"\aexpired\x18\r \x01(\bR\aexpired\"\x0f\n" +
 	"\rRoutesRequest\"\xd9\x01\n" +
 	"\x0eRoutesResponse\x12+\n" +
 	"\x06region\x18\x01 \x01(\x0e2\x13.homeport.v1.RegionR\x06region\x12,\n" +

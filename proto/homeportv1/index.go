@@ -9,7 +9,7 @@ const (
 
 // Definition returns what the index was defined with.
 func (x *Index) Definition() *IndexDefinition {
-	return &IndexDefinition{Prefix: x.Prefix, Fields: x.Fields, Unique: x.Unique}
+	return &IndexDefinition{Prefix: x.Prefix, Fields: x.Fields, Unique: x.Unique, Expire: x.Expire}
 }
 
 // Index returns the tenant's of that name, or nil.

@@ -13,5 +13,6 @@
 //	records  gives all the tenant's records, as one object
 //	replay   waits until the ledger is complete, replays the tenant's open items, and gives the first key of each
 //	follow   reads on in one iterator of the feed until its copy of the tenant has the key, and gives the copy
+//	expire   has the tenant's records expire by /until, and gives the keys of the first expiry in the feed
 //	export   gives the session; import takes one up. The Go client has neither
 package clients

@@ -82,6 +82,13 @@ func TestAClientReachesTheOwnerThatItsRegionCannot(t *testing.T) {
 	launch(t, languages, c.LayoutPath()).receive(order{Do: "get", Key: "count", Latest: true}, `{"n": 1}`)
 }
 
+func TestACartExpiresAndTheFeedSaysSo(t *testing.T) {
+	_, east := start(t, local.Options{Nodes: 1})
+	east.succeed(put("cart", `{"until": 1}`), put("kept", `{"until": 99999999999}`))
+	east.receive(order{Do: "expire"}, `["cart"]`)
+	east.receive(order{Do: "records"}, `{"count": {"n": 0}, "kept": {"until": 99999999999}}`)
+}
+
 func TestAWriteThatAFrozenRegionHoldsIsMadeOnce(t *testing.T) {
 	c, east := start(t, local.Options{Nodes: 1})
 	c.Must(c.Pause("east"))

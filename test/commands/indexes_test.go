@@ -31,11 +31,15 @@ func TestIndexesAreBuiltForAllTenantsAndComeBackFromABackup(t *testing.T) {
 		t.Errorf("an index that is not unique: %v\n%s", err, said)
 	}
 
+	homeport(t, c, "index", "create", "west", "carts", "--prefix", "cart:", "--field", "/until", "--expire")
 	homeport(t, c, "backup", backup)
 	homeport(t, c, "index", "delete", "--all-tenants", "by-lot")
 	homeport(t, c, "restore", backup, "--tenant", "west", "--as", "copy", "--yes")
-	if listed := string(homeport(t, c, "index", "list", "copy")); strings.Count(listed, "ready") != 2 || strings.Contains(listed, "one-each") {
+	if listed := string(homeport(t, c, "index", "list", "copy")); strings.Count(listed, "ready") != 3 || strings.Contains(listed, "one-each") {
 		t.Errorf("the copy has the indexes\n%s", listed)
+	}
+	if copied, err := c.Client().Tenant(t.Context(), "copy"); !copied.Index("carts").GetExpire() {
+		t.Errorf("the copy's carts do not expire: %v, %v", copied, err)
 	}
 	listed := homeport(t, c, "list", "copy", "--index", "by-lot", "--eq", "[7]", "--start", "1000", "--latest", "--json")
 	if strings.Count(string(listed), `"order:`) != 2 {

@@ -85,7 +85,9 @@ func TestThePythonExampleKeepsItsStockThroughAFailover(t *testing.T) {
 	east, west := startBuyer(t, c, "east", told), startBuyer(t, c, "west", told)
 	east.asks(fmt.Sprint("stock oysters ", delivered), "There are 1000 oysters.")
 	west.asks(fmt.Sprint("stock lemons ", delivered), "There are 1000 lemons.")
-	early := west.asks("order oysters=3 lemons=2", "as number 1, which leaves 997 oysters, 998 lemons.")
+	east.asks("cart ann oysters=3 lemons=2", "kept for 30 minutes")
+	early := west.asks("checkout ann", "as number 1, which leaves 997 oysters, 998 lemons.")
+	east.asks("checkout ann", "not_found")
 	west.asks("order oysters=998 lemons=1 clams=1", "Too few oysters, clams.")
 	checkWarehouse := startWarehouse(t, c)
 	bothOrder := func() {

@@ -36,6 +36,7 @@ func testIndexes(t trial) {
 	equal(t, "the indexes", fmt.Sprint(t.all("west-0", "GET ~/indexes?", "name")), "[by-email by-status]")
 	t.do("east-1", "GET ~/indexes/by-status", "").is(200).has("prefix", `"order:"`)
 
+	t.do("west-0", "PUT ~/indexes/carts", `{"prefix": "cart:", "fields": ["/until"], "expire": true}`).is(201).has("expire", "true")
 	t.do("east-0", "PUT ~/indexes/one-each", `{"fields": ["/status"], "unique": true}`).is(201).has("state", `"failed"`)
 	t.do("east-0", "GET ~/indexes/one-each/records", "").refused(409, "conflict")
 	t.do("west-0", "DELETE ~/indexes/one-each", "").is(200)
@@ -53,7 +54,7 @@ func testIndexes(t trial) {
 	for _, definition := range []string{
 		`{}`, `{"fields": []}`, `{"fields": ["status"]}`, `{"fields": [""]}`, `{"fields": ["/a", "/a"]}`, `{"fields": "/a"}`, `{"fields": [null]}`,
 		`{"fields": ["/a", "/b", "/c", "/d", "/e"]}`, `{"fields": ["/a"], "uniq": true}`, `{"fields": ["/a"], "prefix": "\n"}`,
-		`{"fields": ["/a"], "expire": true}`,
+		`{"fields": ["/a", "/b"], "expire": true}`, `{"fields": ["/a"], "expire": 60}`,
 	} {
 		t.do("east-0", "PUT ~/indexes/bad", definition).refused(400, "invalid")
 		t.do("east-0", "PUT ~", `{"home": "east", "indexes": {"bad": `+definition+`}}`).refused(400, "invalid")

@@ -63,8 +63,11 @@ func (t *tenant) layBranches() {
 		continued := func(sameEpoch bool) int {
 			fits := func(l *line) bool {
 				tip := l.write(l.end())
+				if w.expired {
+					return tip == t.tokens[w.expiry.After]
+				}
 				return (tip.epoch == w.epoch) == sameEpoch && writerOf(tip.epoch) == writerOf(w.epoch) && tip.seq+1 == w.seq &&
-					(w.fate == lost && sameEpoch || tip.item.GetTerm() == w.item.GetTerm())
+					(w.fate == lost && sameEpoch || tip.expired && (sameEpoch || l.leadsTo(w)) || tip.item.GetTerm() == w.item.GetTerm())
 			}
 			// One salvage may file two branches that a region wrote under one epoch, in two of its failover terms.
 			if i := slices.IndexFunc(t.lines[1:], func(l *line) bool { return fits(l) && l.leadsTo(w) }); i >= 0 {

@@ -58,6 +58,10 @@ func Check(h *History) *Report {
 	c.upgradedAt = c.whenUpgraded()
 
 	c.sortByTenant()
+	for _, x := range h.Expiries {
+		t := c.tenant(x.Tenant)
+		t.expiries = append(t.expiries, x)
+	}
 	// Tenants that the cluster had before the recording are compared between the regions, no more.
 	maps.DeleteFunc(c.tenants, func(_ string, t *tenant) bool { return len(t.calls) == 0 || t.calls[0].Final })
 	maps.DeleteFunc(c.tenants, func(name string, _ *tenant) bool { return c.reused[name] })
@@ -69,6 +73,7 @@ func Check(h *History) *Report {
 		t := c.tenants[name]
 		t.checkWrites()
 		t.checkLedger()
+		t.checkExpiries()
 		t.checkResolves()
 		t.checkStock()
 		t.checkCreation()

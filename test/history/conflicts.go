@@ -108,7 +108,7 @@ func (t *tenant) mayRemakeUnplaced(survivor, w *write) bool {
 
 // mayRepeat reports whether two writes may be of one intent.
 func (w *write) mayRepeat(other *write) bool {
-	return contentOf(w.ops) == contentOf(other.ops) && (w.intent == nil || other.intent == nil || w.intent == other.intent)
+	return !w.expired && !other.expired && contentOf(w.ops) == contentOf(other.ops) && (w.intent == nil || other.intent == nil || w.intent == other.intent)
 }
 
 // mayFollowEarlierBranch reports whether the last write to a record, up to a position of the trunk, may be an operator's

@@ -99,6 +99,7 @@ func (c *consumer) checkWrite(call *Call, item *pb.Change) {
 	switch {
 	case w == nil:
 	case w.slot != (slot{item.Tenant, item.Epoch, item.Seq}),
+		w.expired != item.Expired,
 		contentOf(w.ops) != contentOf(item.Ops) && !w.item.GetIncomplete():
 		c.violate(ruleFeed, "a write in the feed is not the one that was made", call, item, w)
 	case w.fate == survived:

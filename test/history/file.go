@@ -13,12 +13,13 @@ import (
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
-// A history file has one JSON object a line, {"call": ...} or {"fault": ...}, in any order, so
+// A history file has one JSON object a line, {"call": ...}, {"fault": ...} or {"expiry": ...}, in any order, so
 // that the files of a recorder and of whoever made the faults can simply be concatenated. Times
 // are nanoseconds. Requests and responses are the public messages in protobuf's JSON form.
 type fileLine struct {
-	Call  *fileCall `json:"call,omitempty"`
-	Fault *Fault    `json:"fault,omitempty"`
+	Call   *fileCall `json:"call,omitempty"`
+	Fault  *Fault    `json:"fault,omitempty"`
+	Expiry *Expiry   `json:"expiry,omitempty"`
 }
 
 type fileCall struct {
@@ -37,6 +38,11 @@ func (h *History) Write(w io.Writer) error {
 	encoder := json.NewEncoder(buffered)
 	for _, fault := range h.Faults {
 		if err := encoder.Encode(fileLine{Fault: fault}); err != nil {
+			return err
+		}
+	}
+	for _, expiry := range h.Expiries {
+		if err := encoder.Encode(fileLine{Expiry: expiry}); err != nil {
 			return err
 		}
 	}
@@ -73,6 +79,10 @@ func Read(r io.Reader) (*History, error) {
 }
 
 func (h *History) add(line fileLine) error {
+	if line.Expiry != nil && line.Call == nil && line.Fault == nil {
+		h.Expiries = append(h.Expiries, line.Expiry)
+		return nil
+	}
 	if (line.Call == nil) == (line.Fault == nil) {
 		return errors.New("want either a call or a fault")
 	}

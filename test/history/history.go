@@ -30,6 +30,8 @@ const SafeLevel = 4
 type History struct {
 	Calls  []*Call
 	Faults []*Fault
+	// Expiries must be all that were made, if any index has "expire".
+	Expiries []*Expiry
 }
 
 // Call is one attempt at one request. A retry is another call.

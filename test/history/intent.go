@@ -50,6 +50,9 @@ func (t *tenant) matchIntents() {
 	t.matchMadeUp(byContent)
 	var unmatched []*write
 	for _, w := range t.writes { // the ledger's come first, so that replays are known in time
+		if w.expired {
+			continue
+		}
 		candidates := byContent[contentOf(w.ops)]
 		if len(w.acks) > 0 {
 			candidates = []*intent{byCall[w.acks[0]]}
@@ -117,7 +120,7 @@ func (t *tenant) matchRequests(byContent map[string][]*intent) {
 				t.violate(ruleLedger, "a record of a write that survived is filed, and not as one that may be in force", item)
 			}
 		}
-		if len(attempts) == 0 {
+		if len(attempts) == 0 && !t.mayStandForExpiry(item) {
 			t.violate(ruleAsked, "the ledger has a request that no client sent", item)
 			continue
 		}

@@ -51,6 +51,9 @@ type write struct {
 	acks   []*Call           // by start
 	item   *pb.StrandedWrite // if it is in the ledger
 	logged bool
+	// expired says that no client made it, and expiry is what was seen of that.
+	expired bool
+	expiry  *Expiry
 	// intent is what asked for it. It is nil if several intents have its content and none was
 	// acknowledged with it.
 	intent *intent
@@ -59,6 +62,9 @@ type write struct {
 }
 
 func (w *write) String() string {
+	if w.expired {
+		return fmt.Sprintf("the expiry %s epoch %d seq %d %s (%s)", w.tenant, w.epoch, w.seq, describeOps(w.ops), w.fate)
+	}
 	return fmt.Sprintf("the write %s epoch %d seq %d %s, which %s", w.tenant, w.epoch, w.seq, describeOps(w.ops),
 		map[fate]string{survived: "survived", stranded: "is in the ledger", lost: "is in no log and no ledger"}[w.fate])
 }

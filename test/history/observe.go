@@ -235,4 +235,7 @@ func (o *observer) tokens(h *History) {
 		request := &pb.GetRequest{Tenant: commit.Tenant, Key: commit.Ops[0].Key, After: pb.NilIfEmpty(token)}
 		o.do(&pb.Request{Body: &pb.Request_Get{Get: request}}, answers...)
 	}
+	for _, x := range h.Expiries {
+		o.do(&pb.Request{Body: &pb.Request_Get{Get: &pb.GetRequest{Tenant: x.Tenant, Key: x.Keys[0], After: &x.Token}}}, answers...)
+	}
 }

@@ -16,6 +16,7 @@ type tenant struct {
 	quotaCalls []*Call    // those that change its quota, which calls leaves out
 	logged     []*pb.LogEntry
 	handovers  []handover
+	expiries   []*Expiry
 	ledger     []*pb.StrandedWrite // its writes
 	requests   []*pb.StrandedWrite // those whose outcome is unknown, and which have no place in any order
 	creations  []*pb.StrandedWrite // the rest of its items
@@ -37,6 +38,7 @@ func (t *tenant) buildOrder() {
 	t.placeLedger()
 	t.placeLogged()
 	answers := t.finalAnswersByToken()
+	t.placeExpiries(answers)
 	for _, call := range t.calls {
 		if ack := call.Response.GetCommit(); ack != nil {
 			t.placeAcknowledged(call, answers[ack.Token])
@@ -133,13 +135,14 @@ func (t *tenant) placeLogged() {
 			has := func(w *write) bool {
 				return contentOf(w.ops) == contentOf(entry.Ops) || w.madeUp() && contentOf(opsOf(w.item)) == contentOf(entry.Ops)
 			}
-			if !slices.ContainsFunc(filed[slot{t.name, entry.Epoch, entry.Seq}], has) {
+			if !entry.Expired && !slices.ContainsFunc(filed[slot{t.name, entry.Epoch, entry.Seq}], has) {
 				t.violate(ruleLedger, "a write is flagged as stranded in its log, and is not in the ledger", entry)
 			}
 		} else if twin := t.bySeq[entry.Seq]; twin != nil {
 			t.violate(ruleOrder, "two surviving writes have one sequence number", twin, entry)
 		} else {
-			t.newWrite(entry.Epoch, entry.Seq, entry.Ops, survived).logged = true
+			w := t.newWrite(entry.Epoch, entry.Seq, entry.Ops, survived)
+			w.logged, w.expired = true, entry.Expired
 		}
 	}
 }

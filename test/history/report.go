@@ -34,6 +34,7 @@ const (
 	ruleLatest      Rule = "P3 a read with latest shows every write that was acknowledged before it"
 	ruleSnapshot    Rule = "P3 the pages of a snapshot are as of one write"
 	ruleNumbers     Rule = "P3 a sequence gives no number twice, and a replay keeps its own"
+	ruleExpiry      Rule = "P3 a record expires only once its time has come, and no ledger gets that"
 	ruleUnique      Rule = "P3 tokens and ETags are unique"
 	ruleLogStable   Rule = "P3 a log's entries never change"
 	ruleFeed        Rule = "P3 whoever applies the change feed ends with the store's records"
@@ -73,6 +74,8 @@ type Report struct {
 	LatestReads, SnapshotPages, Numbers int
 	// IndexPages counts those that were compared with a scan.
 	IndexPages int
+	// Expiries counts those writes, and ExpiriesStranded some of them.
+	Expiries, ExpiriesStranded int
 	// Acknowledged and Unknown count attempts at writes; Reads counts those that were served.
 	Acknowledged, Unknown, Reads int
 	// Survived, Stranded and Lost count writes by their fate. Lost are acknowledged ones only.

@@ -43,7 +43,10 @@ func newClients(r *run, seed uint64) *clients {
 	c.market.Leavers = deletes(r.seed)
 	c.market.KeyedDeletions = repeatsDeletions(r.seed)
 	c.market.Safe = rand.New(rand.NewPCG(seed, 1520)).IntN(2) == 0
-	c.market.Indexed = r.seed/orderingSeeds%10 == indexedSeeds/orderingSeeds
+	c.market.Indexed = r.seed/orderingSeeds%10 == indexedSeeds/orderingSeeds || expires(r.seed)
+	if expires(r.seed) {
+		c.market.Date = r.date
+	}
 	c.market.Ordering = r.seed/orderingSeeds%10 == 1 || c.market.Indexed
 	c.market.Alike = r.seed%firstStockSeed >= firstAlikeSeed
 	c.market.Stock = r.seed%firstBulkSeed >= firstStockSeed

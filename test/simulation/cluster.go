@@ -128,6 +128,7 @@ func (r *run) config(p *process) core.Config {
 		Traffic: func() *pb.NodeTraffic { return &pb.NodeTraffic{Node: p.name} },
 	}
 	c.NewestLevel = r.newestLevelOf(p)
+	c.TellExpiry = r.noteExpiry
 	if isAged(r.seed) {
 		r.configureAging(p, &c)
 	}

@@ -16,19 +16,7 @@ func (r *run) checkIndexes() {
 		return
 	}
 	for _, region := range regions {
-		var tenants []*pb.Tenant
-		r.await("the end of all work on indexes", func() (err error) {
-			tenants, err = r.clients.tenants(region)
-			for _, t := range tenants {
-				building := slices.ContainsFunc(t.Indexes, func(x *pb.Index) bool { return x.State == pb.IndexBuilding })
-				ready := slices.ContainsFunc(t.Indexes, func(x *pb.Index) bool { return x.State == pb.IndexReady })
-				if building || !ready && t.IndexBytes != 0 {
-					return fmt.Errorf("%s has %v", region.Name(), t)
-				}
-			}
-			return err
-		})
-		for _, t := range tenants {
+		for _, t := range r.awaitIndexes(region) {
 			r.checkDefinitionsKept(t)
 			for _, x := range t.Indexes {
 				if x.State != pb.IndexReady {
@@ -46,6 +34,22 @@ func (r *run) checkIndexes() {
 		}
 	}
 	r.awaitRest("the work on indexes")
+}
+
+// awaitIndexes returns a region's tenants, once none has an index that is being built or cleared.
+func (r *run) awaitIndexes(region pb.Region) (tenants []*pb.Tenant) {
+	r.await("the end of all work on indexes", func() (err error) {
+		tenants, err = r.clients.tenants(region)
+		for _, t := range tenants {
+			building := slices.ContainsFunc(t.Indexes, func(x *pb.Index) bool { return x.State == pb.IndexBuilding })
+			ready := slices.ContainsFunc(t.Indexes, func(x *pb.Index) bool { return x.State == pb.IndexReady })
+			if building || !ready && t.IndexBytes != 0 {
+				return fmt.Errorf("%s has %v", region.Name(), t)
+			}
+		}
+		return err
+	})
+	return tenants
 }
 
 func (r *run) checkDefinitionsKept(t *pb.Tenant) {

@@ -130,7 +130,7 @@ func drawRun(seed uint64, logs slog.Handler) *run {
 		return s
 	})
 	r.vouchAfter = r.drawVouchAfter(rand.New(rand.NewPCG(seed, 60)))
-	if r.vouchAfter != 0 && rand.New(rand.NewPCG(seed, 1060)).IntN(2) == 0 {
+	if r.vouchAfter != 0 && rand.New(rand.NewPCG(seed, 1060)).IntN(2) == 0 || expires(seed) {
 		r.correctCalendars()
 	}
 	return r
@@ -199,7 +199,8 @@ func (r *run) through(ordeals ...func()) (result Result) {
 	}
 	parts := []func(){r.form}
 	for _, ordeal := range ordeals {
-		parts = append(parts, ordeal, r.recover, r.checkRepaired, r.checkPurged, r.reconcile, r.checkIndexes)
+		parts = append(parts, ordeal, r.recover, r.checkRepaired, r.checkPurged)
+		parts = append(parts, r.awaitExpiries, r.reconcile, r.awaitExpiries, r.checkIndexes)
 		parts = append(parts, r.checkReplicas, r.checkTables, r.checkCredentials, r.drainFeed, r.observe, judge)
 		parts = append(parts, r.checkOneLevel, r.forgetUpsets)
 	}
@@ -310,6 +311,7 @@ func (r *run) overlapFaults(operator temper) {
 	r.planRareDisasters(rand.New(rand.NewPCG(r.seed, 41)))
 	r.planDamage(rand.New(rand.NewPCG(r.seed, 61)))
 	r.planFurtherFaults(rand.New(rand.NewPCG(r.seed, 71)))
+	r.planCalendarSteps(rand.New(rand.NewPCG(r.seed, 1940)))
 	r.standBy(rand.New(rand.NewPCG(r.seed, 80)), operator)
 	r.world.Run(r.duration)
 	r.calmDown()

@@ -83,6 +83,8 @@ func TestSeedsWithOrdering(t *testing.T) { runAll(t, seedsOfEveryKind(orderingSe
 
 func TestSeedsWithIndexes(t *testing.T) { runAll(t, seedsOfEveryKind(indexedSeeds)) }
 
+func TestSeedsWithExpiry(t *testing.T) { runAll(t, seedsOfEveryKind(expiringSeeds)) }
+
 func seedsOfEveryKind(traffic uint64) (list []uint64) {
 	for i := range max(*seeds/10, 1) {
 		kinds := []uint64{0, firstDamagingSeed, firstStorySeed, firstCopiesSeed, deletingSeeds, agedSeeds, firstUpgradeSeed}
@@ -341,6 +343,8 @@ func (s *totals) add(result Result) {
 		s.Lost += r.Lost
 		s.Deleted += r.Deleted
 		s.IndexPages += r.IndexPages
+		s.Expiries += r.Expiries
+		s.ExpiriesStranded += r.ExpiriesStranded
 		s.WorkedOut += r.WorkedOut
 		s.WorkedOutAgain += r.WorkedOutAgain
 	}
@@ -349,7 +353,8 @@ func (s *totals) add(result Result) {
 func (s *totals) String() string {
 	return fmt.Sprintf("%d runs, %d failed, %d with several leaders in a region: %d faults, %d takeovers, "+
 		"%d steps of recovery, %d calls; %d writes acknowledged, %d stranded, %d lost with a region's disks; "+
-		"%d with stock, and %d records of stock replayed without force; %d tenants deleted; %d pages of indexes",
+		"%d with stock, and %d records of stock replayed without force; %d tenants deleted; %d pages of indexes; "+
+		"%d expiries, %d of them stranded",
 		s.runs, s.failed, s.mixed, s.Faults, s.Takeovers, s.steps, s.Calls, s.Acknowledged, s.Stranded, s.Lost,
-		s.WorkedOut, s.WorkedOutAgain, s.Deleted, s.IndexPages)
+		s.WorkedOut, s.WorkedOutAgain, s.Deleted, s.IndexPages, s.Expiries, s.ExpiriesStranded)
 }

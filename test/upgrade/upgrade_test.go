@@ -33,6 +33,7 @@ var gated = []struct {
 	{"GET", "/v1/changes?from=now", "", nil},
 	{"GET", "/v1/changes?gap=fail", "", nil},
 	{"PUT", "/v1/tenants/spare/indexes/by-no", `{"fields": ["/no"]}`, nil},
+	{"PUT", "/v1/tenants/spare/indexes/carts", `{"fields": ["/until"], "expire": true}`, nil},
 	{"GET", "/v1/tenants/spare/indexes/by-no/records", "", nil},
 	{"DELETE", "/v1/tenants/spare/indexes/by-no", "", nil},
 }

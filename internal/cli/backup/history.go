@@ -76,6 +76,9 @@ func printVersion(t *session.Terminal, v past.Version) {
 	if v.Copied {
 		author = "in a full copy"
 	}
+	if v.Expired {
+		author = "by expiry"
+	}
 	if v.ReplayOf != "" {
 		author += ", replaying " + v.ReplayOf
 	}
@@ -103,8 +106,9 @@ func versionJSON(v past.Version) []byte {
 		ReplayOf      string `json:"replay_of,omitempty"`
 		Copied        bool   `json:"copied,omitempty"`
 		Deleted       bool   `json:"deleted,omitempty"`
+		Expired       bool   `json:"expired,omitempty"`
 		TenantDeleted bool   `json:"tenant_deleted,omitempty"`
-	}{past.Spell(v.UnixMs), v.UnixMs, v.Epoch, v.Seq, v.By, v.ReplayOf, v.Copied, v.Value == nil, v.TenantDeleted})
+	}{past.Spell(v.UnixMs), v.UnixMs, v.Epoch, v.Seq, v.By, v.ReplayOf, v.Copied, v.Value == nil, v.Expired, v.TenantDeleted})
 	if v.Value == nil {
 		return line
 	}

@@ -125,6 +125,9 @@ func describeAuthor(c *pb.Change) (text string) {
 	if c.By != "" {
 		text += " by " + c.By
 	}
+	if c.Expired {
+		text += ", expired"
+	}
 	if c.ReplayOf != "" {
 		text += ", replaying " + c.ReplayOf
 	}

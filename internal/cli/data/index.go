@@ -29,13 +29,15 @@ func indexCreateCommand() *cobra.Command {
 		Long: `Writes go on while it is built, and the building goes on if this command is stopped. --all-tenants
 covers the tenants that exist now. Give later ones their indexes as they are created.`,
 		Example: "  homeport index create acme by-status --prefix order: --field /status --field /placed\n" +
-			"  homeport index create --all-tenants by-email --prefix buyer: --field /email --unique",
+			"  homeport index create --all-tenants by-email --prefix buyer: --field /email --unique\n" +
+			"  homeport index create acme carts --prefix cart: --field /until --expire",
 		ValidArgsFunction: session.CompleteTenant,
 	}
 	definition := &pb.IndexDefinition{}
 	command.Flags().StringVar(&definition.Prefix, "prefix", "", "index only the keys that start with this `text`")
 	command.Flags().StringArrayVar(&definition.Fields, "field", nil, "a JSON `pointer`, such as /status; give up to four, in order")
 	command.Flags().BoolVar(&definition.Unique, "unique", false, "refuse a write that gives two records the same values")
+	command.Flags().BoolVar(&definition.Expire, "expire", false, "take the field's numbers as Unix seconds, and delete each record after its time")
 	_ = command.MarkFlagRequired("field") // The flag exists.
 	return forIndexes(command, "ready", func(s *session.Session, tenant, name string) (*pb.Index, error) {
 		put, err := s.Client.PutIndex(s.Ctx, tenant, name, definition)
@@ -118,13 +120,13 @@ func indexListCommand() *cobra.Command {
 	}
 	return session.Remote(command, func(s *session.Session, args []string) error {
 		t, err := s.Client.Tenant(s.Ctx, args[0])
-		table := s.Table("NAME", "PREFIX", "FIELDS", "UNIQUE", "STATE")
+		table := s.Table("NAME", "PREFIX", "FIELDS", "UNIQUE", "EXPIRE", "STATE")
 		for _, x := range t.GetIndexes() {
 			state := x.State
 			if x.State == pb.IndexFailed {
 				state = fmt.Sprintf("failed: %s %q", x.Detail, x.Keys)
 			}
-			table.Row(x, x.Name, pb.PrintableKey(x.Prefix), pb.PrintableKey(strings.Join(x.Fields, " ")), x.Unique, state)
+			table.Row(x, x.Name, pb.PrintableKey(x.Prefix), pb.PrintableKey(strings.Join(x.Fields, " ")), x.Unique, x.Expire, state)
 		}
 		return table.End("It has no indexes.", err)
 	})

@@ -8,6 +8,7 @@ import (
 	"tidewell.dev/homeport/internal/core/shard/apply"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 	"tidewell.dev/homeport/internal/core/storage/engine"
+	"tidewell.dev/homeport/internal/index"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
@@ -51,4 +52,23 @@ func (s *Shard) indexStep(records uint32) *shardpb.IndexStep {
 		}
 	}
 	return step
+}
+
+// Expire returns the command that deletes the records of some rows, if they are due at a time. It leaves out any that is
+// damaged and may yet be repaired.
+func (s *Shard) Expire(tenant string, rows []*shardpb.IndexRow, unixSeconds int64) *shardpb.Command {
+	deletes := &pb.CommitRequest{Tenant: tenant}
+	expire := &shardpb.Expire{Tenant: tenant, UnixSeconds: unixSeconds}
+	for _, row := range rows {
+		key := string(index.RecordOf(row.Key, row.Value))
+		if d, writtenOff := s.Group.LostValue(s.keys.Record(tenant, key)); d == nil || writtenOff {
+			deletes.Ops = append(deletes.Ops, &pb.Op{Key: key})
+			expire.Rows = append(expire.Rows, row)
+		}
+	}
+	lost, _ := s.lostRecords(deletes) // It refuses only those that were left out.
+	return &shardpb.Command{
+		Body: &shardpb.Command_Expire{Expire: expire},
+		Lost: lost, MayRecount: s.mayRecount(tenant, lost), LostDictionaries: s.lostDictionaries(tenant),
+	}
 }

@@ -91,7 +91,7 @@ func (s *Shard) needOfCommand(c *shardpb.Command) replica.Need {
 		made := int(s.UndoStepBytes(uint32(apply.RoomOf(step).Items)))
 		return replica.Need{Memory: replica.DiskCopies * made, Made: made}
 	}
-	if c.GetIndexStep() != nil {
+	if c.GetIndexStep() != nil || c.GetExpire() != nil {
 		return replica.Need{Memory: apply.IndexStepBytes, Made: apply.IndexStepBytes}
 	}
 	if c.GetResolve() == nil && c.GetReplayClean() == nil {

@@ -19,10 +19,11 @@ type savedIndex struct {
 	Prefix string   `json:"prefix,omitempty"`
 	Fields []string `json:"fields"`
 	Unique bool     `json:"unique,omitempty"`
+	Expire bool     `json:"expire,omitempty"`
 }
 
 func (x savedIndex) definition() *pb.IndexDefinition {
-	return &pb.IndexDefinition{Prefix: x.Prefix, Fields: x.Fields, Unique: x.Unique}
+	return &pb.IndexDefinition{Prefix: x.Prefix, Fields: x.Fields, Unique: x.Unique, Expire: x.Expire}
 }
 
 // appendIndexes adds the member to an own line. It leaves out those that have failed.
@@ -30,7 +31,7 @@ func appendIndexes(b []byte, t *pb.Tenant) []byte {
 	saved := map[string]savedIndex{}
 	for _, x := range t.Indexes {
 		if x.State != pb.IndexFailed {
-			saved[x.Name] = savedIndex{x.Prefix, x.Fields, x.Unique}
+			saved[x.Name] = savedIndex{x.Prefix, x.Fields, x.Unique, x.Expire}
 		}
 	}
 	if len(saved) == 0 {

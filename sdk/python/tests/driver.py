@@ -50,11 +50,23 @@ class Driver:
                 return [(await settled(db.replay(item["id"], timeout=timeout)))["ops"][0]["key"] for item in items]
             case "follow":
                 return await self.follow(tenant, key)
+            case "expire":
+                return await self.expire(tenant)
             case "export":
                 return db.export_session()
             case "import":
                 self.db = db.session(order["value"])
         return None
+
+    async def expire(self, tenant: str) -> list[str]:
+        feed = each(self.db.changes(tenant=tenant))
+        while not (await anext(feed))["caught_up"]:
+            pass
+        await settled(self.db.put_index(tenant, "carts", {"fields": ["/until"], "expire": True}))
+        while True:
+            for change in (await anext(feed))["items"]:
+                if change.get("expired"):
+                    return [op["delete"] for op in change["ops"]]
 
     async def follow(self, tenant: str, key: str) -> dict[str, Any]:
         self.feed = self.feed or each(self.db.changes(tenant=tenant))

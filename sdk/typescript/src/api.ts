@@ -15,6 +15,7 @@ export interface components {
             by?: string;
             /** Format: int64 */
             epoch?: number | bigint;
+            expired?: boolean;
             /** @enum {string} */
             kind: "reset" | "records" | "write" | "deleted";
             ops?: components["schemas"]["Op"][];
@@ -176,6 +177,7 @@ export interface components {
         };
         Index: {
             detail?: string;
+            expire: boolean;
             fields: string[];
             keys?: string[];
             name: string;
@@ -185,6 +187,8 @@ export interface components {
             unique: boolean;
         };
         IndexDefinition: {
+            /** @description With one field: its numbers are Unix seconds, and each record is deleted within a minute after its time. */
+            expire?: boolean;
             fields: string[];
             /** @description At most 256 bytes of UTF-8, with no control character. */
             prefix?: string;
@@ -254,6 +258,7 @@ export interface components {
             /** Format: int64 */
             epoch?: number | bigint;
             erased?: boolean;
+            expired?: boolean;
             kind: string;
             /** Format: int64 */
             offset: number;

@@ -30,6 +30,19 @@ async function follow(tenant: string, key: string): Promise<unknown> {
   return Object.fromEntries(copy);
 }
 
+async function expire(tenant: string): Promise<unknown> {
+  let defined = false;
+  for await (const page of db.changes({ tenant })) {
+    if (page.caught_up && !defined) {
+      defined = true;
+      await db.putIndex(tenant, "carts", { fields: ["/until"], expire: true });
+    }
+    const expiry = page.items.find((change) => change.expired);
+    if (expiry) return expiry.ops?.map((op) => ("delete" in op ? op.delete : ""));
+  }
+  return null;
+}
+
 async function obey({ tenant, key, value, timeout_ms: timeoutMs, ...order }: Order): Promise<unknown> {
   const options = {
     timeoutMs,
@@ -61,6 +74,8 @@ async function obey({ tenant, key, value, timeout_ms: timeoutMs, ...order }: Ord
     }
     case "follow":
       return follow(tenant, key);
+    case "expire":
+      return expire(tenant);
     case "export":
       return db.exportSession();
     case "import":

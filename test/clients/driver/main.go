@@ -126,6 +126,8 @@ func (d *driver) obey(o order) (any, error) {
 		return d.replay(ctx, o.Tenant)
 	case "follow":
 		return d.follow(o.Tenant, o.Key)
+	case "expire":
+		return d.expire(ctx, o.Tenant)
 	}
 	return nil, fmt.Errorf("there is no order %q", o.Do)
 }
@@ -193,4 +195,24 @@ func (d *driver) follow(tenant, key string) (records, error) {
 		}
 	}
 	return d.copied, nil
+}
+
+func (d *driver) expire(ctx context.Context, tenant string) ([]string, error) {
+	question := &pb.ChangesRequest{Tenant: &tenant}
+	defined := false
+	for page, err := range d.Follow(ctx, question) {
+		if err == nil && !defined && page.CaughtUp {
+			defined = true
+			_, err = d.PutIndex(ctx, tenant, "carts", &pb.IndexDefinition{Fields: []string{"/until"}, Expire: true})
+		}
+		if err != nil {
+			return nil, err
+		}
+		for _, change := range page.Items {
+			if change.Expired {
+				return []string{change.Ops[0].Key}, nil
+			}
+		}
+	}
+	return nil, ctx.Err()
 }

@@ -52,7 +52,7 @@ func (m *Market) tickets() (ops []*pb.Op) {
 
 // changeIndex mostly defines one.
 func (m *Market) changeIndex() *pb.Request {
-	tenant, x := m.tenants[m.skewed(len(m.tenants))].name, pick(m.rand, indexes)
+	tenant, x := m.tenants[m.skewed(len(m.tenants))].name, m.anyIndex()
 	if x.Name != "by-lot" && m.chance(0.2) {
 		return &pb.Request{Body: &pb.Request_DeleteIndex{DeleteIndex: &pb.DeleteIndexRequest{Tenant: tenant, Name: x.Name}}}
 	}
@@ -60,7 +60,7 @@ func (m *Market) changeIndex() *pb.Request {
 }
 
 func (m *Market) query(at ticket) *pb.Request {
-	x := pick(m.rand, indexes)
+	x := m.anyIndex()
 	list := &pb.ListRequest{
 		Tenant: at.tenant, After: pb.NilIfEmpty(at.token), Index: &x.Name,
 		Reverse: m.chance(0.3), Latest: m.chance(0.1), Snapshot: m.chance(0.2),

@@ -8,6 +8,7 @@ package market
 import (
 	"fmt"
 	"math/rand/v2"
+	"time"
 
 	pb "tidewell.dev/homeport/proto/homeportv1"
 	"tidewell.dev/homeport/test/history"
@@ -44,6 +45,8 @@ type Market struct {
 	Ordering bool
 	// Indexed defines, drops and reads indexes, from the same moment on.
 	Indexed bool
+	// Date, if set beside Indexed, gives the true date, and adds carts that expire.
+	Date func() time.Time
 
 	rand    *rand.Rand
 	prefix  string

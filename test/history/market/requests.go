@@ -81,6 +81,9 @@ func (m *Market) write(region pb.Region) *pb.Request {
 	if m.indexed() && m.chance(0.2) {
 		commit.Ops = m.tickets()
 	}
+	if m.expiring() && m.chance(0.3) {
+		commit.Ops = m.carts(t)
+	}
 	if m.chance(0.85) {
 		commit.IdempotencyKey = pb.NilIfEmpty(fmt.Sprintf("%s-k%d", m.prefix, m.serial))
 	}

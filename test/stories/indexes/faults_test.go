@@ -224,7 +224,7 @@ func TestIndexesWaitForTheUpgrade(t *testing.T) {
 	seatMany(c, 50)
 	creation := Creation("newco", East)
 	creation.GetCreateTenant().Indexes = []*pb.NamedIndex{{Name: "x", Definition: &pb.IndexDefinition{Fields: []string{"/x"}}}}
-	for _, request := range []*pb.Request{define("seats", false, "/seat"), drop("seats"), query("seats"), creation} {
+	for _, request := range []*pb.Request{define("seats", false, "/seat"), drop("seats"), query("seats"), creation, expiring("acme")} {
 		for _, n := range c.Nodes[East] {
 			Equal(c, "the refusal", c.DoAt(n, request.CloneVT()).GetError().GetCode(), pb.Code_CODE_CONFLICT)
 		}

@@ -1,8 +1,6 @@
 package router
 
 import (
-	"time"
-
 	"tidewell.dev/homeport/internal/core/raft/replica"
 	"tidewell.dev/homeport/internal/core/shard"
 	pb "tidewell.dev/homeport/proto/homeportv1"
@@ -11,11 +9,8 @@ import (
 // A full disk refuses every write but a delete. A delete too takes room before it frees any: its undo holds the
 // records until the other region has it, and the old bytes stay until a compaction. If deletes came fast enough
 // they would take the last of the disk, and the node would stop. So they wait their turn, at a pace that would use
-// the room that is left in roomLasts. The pace falls with the room, and rises again as room comes back.
+// the room that is left in replica.RoomLasts. The pace falls with the room, and rises again as room comes back.
 // During a cut none comes back, so there is also a floor, below which deletes are refused too.
-
-// roomLasts is several times as long as it takes for a write to show in the disk's measured room.
-const roomLasts = 8 * time.Second
 
 // lackOfRoom returns why the disks cannot take a write now, or nil, and whether a moment's wait may help.
 //
@@ -61,13 +56,10 @@ func (w *writer) takeRoom(request *pb.Request, s *shard.Shard, mayReplace int) (
 	if !space.Full {
 		return nil
 	}
-	timeFor := func(bytes int) time.Duration {
-		return time.Duration(float64(roomLasts) * min(float64(bytes)/float64(max(space.Measured.Deletes, 1)), 1))
-	}
 	own := request.SizeVT()
-	most := timeFor(own + mayReplace)
-	w.nextDelete = max(w.nextDelete, w.m.Now().Add(-roomLasts/8)).Add(most)
+	most := space.TimeToDelete(own + mayReplace)
+	w.nextDelete = max(w.nextDelete, w.m.Now().Add(-replica.RoomLasts/8)).Add(most)
 	return func(result shard.Result) {
-		w.nextDelete = w.nextDelete.Add(timeFor(own+result.ReadBytes) - most)
+		w.nextDelete = w.nextDelete.Add(space.TimeToDelete(own+result.ReadBytes) - most)
 	}
 }

@@ -55,6 +55,8 @@ type Parts struct {
 	StepTenants uint32
 	// FilterDelay is set by the simulator, whose stores are so small that a filter is rebuilt at once.
 	FilterDelay time.Duration
+	// TellExpiry is as in a shard.
+	TellExpiry func(write *pb.Change, after string)
 	// Usage is charged for the work that is done here for callers, and orders it.
 	Usage *quota.Usage
 	// Traffic, if set, reports the node's traffic for the region's status.
@@ -204,6 +206,7 @@ func (r *Router) NewShard(g *replica.Group) replica.StateMachine {
 	s.DefaultMaxBytes = r.DefaultMaxBytes
 	s.StepTenants = r.StepTenants
 	s.FilterDelay = r.FilterDelay
+	s.TellExpiry = r.TellExpiry
 	s.Moments = r.moments
 	s.ClusterLevel = r.Directory.Level
 	s.TrialBytes = max(r.PassedBytes, leastPassedBytes)

@@ -3,6 +3,7 @@ package replica
 import (
 	"errors"
 	"math"
+	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -193,6 +194,14 @@ type Space struct {
 
 // Short reports whether no more than what is kept is left for writes.
 func (s Space) Short() bool { return s.Room.Writes < s.Kept }
+
+// RoomLasts is several times as long as it takes for a write to show in the disk's measured room.
+const RoomLasts = 8 * time.Second
+
+// TimeToDelete returns how long deletes on a full disk must rest for some bytes, so as to use what room is left in RoomLasts.
+func (s Space) TimeToDelete(bytes int) time.Duration {
+	return time.Duration(float64(RoomLasts) * min(float64(bytes)/float64(max(s.Measured.Deletes, 1)), 1))
+}
 
 // shortOfRoom is Space.Short for this node's own disk.
 func (h *Host) shortOfRoom() bool { return h.Room().Writes < h.KeptRoom() }

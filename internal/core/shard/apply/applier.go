@@ -154,6 +154,8 @@ func (ap *Applier) execute(c *Change, command *shardpb.Command) Result {
 		return ap.indexes.set(c, body.SetIndex)
 	case *shardpb.Command_IndexStep:
 		ap.indexes.step(c, body.IndexStep)
+	case *shardpb.Command_Expire:
+		ap.committer.expire(c, body.Expire, command.Lost)
 	case *shardpb.Command_Batch:
 		return ap.inbox.receive(c, body.Batch)
 	case *shardpb.Command_Create:

@@ -64,7 +64,8 @@ func (w *handoverWriter) prepareFor(c *Change, command *shardpb.Command) {
 		for Claiming(c.ShardState) && c.Err == nil {
 			w.step(c, StepTenants)
 		}
-	case *shardpb.Command_HandoverStep, *shardpb.Command_IndexStep, *shardpb.Command_Tick, *shardpb.Command_NoteDelivery,
+	case *shardpb.Command_HandoverStep, *shardpb.Command_IndexStep, *shardpb.Command_Expire,
+		*shardpb.Command_Tick, *shardpb.Command_NoteDelivery,
 		*shardpb.Command_TenantDictionary, *shardpb.Command_Losses, *shardpb.Command_ClearLosses,
 		*shardpb.Command_Takeover, *shardpb.Command_Reconcile, *shardpb.Command_PeerRestart,
 		*shardpb.Command_EpochBumps, *shardpb.Command_BumpedIncarnation, *shardpb.Command_DisksCurrentAt:

@@ -168,7 +168,7 @@ func (EveryKind) Recover(a *salvage.Audit, p ownership.Position, e *shardpb.Entr
 
 func (EveryKind) NameItem(e *shardpb.Entry) (isItem bool, _ error) {
 	k, err := FindKind(e.Kind)
-	if err != nil || k.item() == nil {
+	if err != nil || k.item() == nil || e.Expired {
 		return false, err
 	}
 	k.item().name(e)

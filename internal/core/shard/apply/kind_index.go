@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"tidewell.dev/homeport/internal/codec"
+	"tidewell.dev/homeport/internal/core/shard/keyspace"
 	"tidewell.dev/homeport/internal/core/shard/ownership"
 	"tidewell.dev/homeport/internal/core/shard/salvage"
 	"tidewell.dev/homeport/internal/core/shard/schema"
@@ -66,6 +67,9 @@ func (c *Change) replaceIndex(tenant string, was, now *shardpb.Index) {
 	}
 	if now != nil {
 		all = slices.Insert(all, i, now)
+	}
+	if keyspace.Expires(now) && !c.State.ExpiresRecords {
+		c.State.ExpiresRecords, c.Restated = true, true
 	}
 	t := c.Edit(tenant)
 	t.Indexes = uint8(len(all))

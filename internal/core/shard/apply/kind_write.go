@@ -82,7 +82,9 @@ func (writeKind) strand(_ *Change, _ *ledgerWriter, in *ownership.Stranding, _ p
 }
 
 func (writeKind) recover(a *salvage.Audit, p ownership.Position, e *shardpb.Entry, found bool) {
-	a.SetAsideEntry(p, e, found)
+	if !e.Expired {
+		a.SetAsideEntry(p, e, found)
+	}
 }
 
 func (k writeKind) item() itemKind { return k }

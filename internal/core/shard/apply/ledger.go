@@ -28,6 +28,10 @@ type ledgerWriter struct {
 // file counts a stranded entry and, if the ledger keeps its kind, puts it there and returns its item.
 func (l *ledgerWriter) file(c *Change, in *ownership.Stranding, p ownership.Position, e *shardpb.Entry) *shardpb.Item {
 	c.Restated = true
+	if e.Expired {
+		l.noteStrandedExpiry(c, in, p, e)
+		return nil
+	}
 	k := c.kindOf(e.Kind)
 	k.strand(c, l, in, p.Origin, e)
 	if k.item() == nil {

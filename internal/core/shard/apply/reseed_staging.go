@@ -131,6 +131,7 @@ func (rc *recovery) adopt(c *Change, survivor *shardpb.State) {
 	c.adoptExpiry(survivor)
 	rc.logs.adoptPurges(c, survivor)
 	c.emptyLater()
+	state.ExpiresRecords = survivor.ExpiresRecords
 	if _, found := c.firstUnfinished(""); found {
 		c.resumeIndexing("")
 	}

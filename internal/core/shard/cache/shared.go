@@ -23,6 +23,9 @@ type Shared struct {
 	TrialBytes int
 	// ClusterLevel returns the feature level that this node knows to be in use. It must be safe from any goroutine.
 	ClusterLevel func() release.Level
+	// TellExpiry is set by the simulator, since no client is told of such a write. It is also given the token of the
+	// tenant's write before that. Both last only for the call.
+	TellExpiry func(write *pb.Change, after string)
 
 	M        machine.Machine
 	Group    *replica.Group

@@ -35,6 +35,12 @@ func IndexNamed(all []*shardpb.Index, name string) *shardpb.Index {
 	return nil
 }
 
+// Expires reports whether an index deletes its records. One that is being built may yet fail, and must then have had no
+// effect.
+func Expires(x *shardpb.Index) bool {
+	return x.GetDefinition().GetExpire() && x.BuildFrom == nil && x.Failure == ""
+}
+
 // DescribeIndexes returns a tenant's as clients see them, in the order of their names.
 func (s *Source) DescribeIndexes(tenant string, t *Row) (described []*pb.Index) {
 	if t.Indexes == 0 {
@@ -53,7 +59,8 @@ func (s *Source) DescribeIndexes(tenant string, t *Row) (described []*pb.Index) 
 func DescribeIndex(x *shardpb.Index) *pb.Index {
 	d := x.Definition
 	described := &pb.Index{
-		Name: x.Name, Prefix: d.Prefix, Fields: d.Fields, Unique: d.Unique, State: pb.IndexReady, Detail: x.Failure, Keys: x.FailedKeys,
+		Name: x.Name, Prefix: d.Prefix, Fields: d.Fields, Unique: d.Unique, Expire: d.Expire,
+		State: pb.IndexReady, Detail: x.Failure, Keys: x.FailedKeys,
 	}
 	if x.Failure != "" {
 		described.State = pb.IndexFailed

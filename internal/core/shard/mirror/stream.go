@@ -58,6 +58,7 @@ type stream struct {
 	stall
 	parcels
 	rest
+	sweep sweep
 }
 
 // posture is the part of a shard state whose change starts everything afresh.

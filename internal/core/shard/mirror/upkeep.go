@@ -174,6 +174,9 @@ func (s *stream) routine(standing lease.Standing) {
 		s.step(s.shard.EmptyStep)
 	default:
 		s.purge()
+		if !s.tending {
+			s.expire()
+		}
 		if !s.tending && s.shard.IndexingDue() {
 			s.stepCosting(shard.IndexStepCost, s.shard.IndexStep)
 		}

@@ -181,7 +181,7 @@ func (f *feeding) giveWrite(at ownership.Position, item *pb.Change) bool {
 func (f *feeding) changeOf(e *shardpb.Entry) (item *pb.Change) {
 	switch e.Kind {
 	case shardpb.Kind_KIND_WRITE:
-		item = &pb.Change{Kind: pb.ChangeWrite, Tenant: e.Tenant, Epoch: e.Epoch, Seq: e.Seq, Ops: e.Ops}
+		item = &pb.Change{Kind: pb.ChangeWrite, Tenant: e.Tenant, Epoch: e.Epoch, Seq: e.Seq, Expired: e.Expired, Ops: e.Ops}
 	case shardpb.Kind_KIND_CREATION:
 		item = &pb.Change{Kind: pb.ChangeReset, Tenant: e.Handovers[0].Tenant}
 	case shardpb.Kind_KIND_DELETION:

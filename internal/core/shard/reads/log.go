@@ -168,7 +168,7 @@ func (r *Reading) readLog(q *pb.ReadLogRequest) *pb.Response {
 
 func (r *Reading) describeEntry(offset uint64, e *shardpb.Entry, stranded bool) *pb.LogEntry {
 	described := &pb.LogEntry{
-		Offset: offset, Kind: rules.KindName(e.Kind), Stranded: stranded, UnixMs: e.UnixMs,
+		Offset: offset, Kind: rules.KindName(e.Kind), Stranded: stranded, UnixMs: e.UnixMs, Expired: e.Expired,
 		Tenant: e.Tenant, Epoch: e.Epoch, Seq: e.Seq, Ops: e.Ops, Term: ownership.Term(e.Term).Number(), Cut: e.ForkOffset,
 	}
 	for _, h := range e.Handovers {

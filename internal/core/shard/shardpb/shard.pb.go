@@ -204,6 +204,7 @@ type Command struct {
 	//	*Command_SetQuota
 	//	*Command_SetIndex
 	//	*Command_IndexStep
+	//	*Command_Expire
 	//	*Command_MatchStep
 	//	*Command_EmptyStep
 	//	*Command_Condemn
@@ -514,6 +515,15 @@ func (x *Command) GetIndexStep() *IndexStep {
 	if x != nil {
 		if x, ok := x.Body.(*Command_IndexStep); ok {
 			return x.IndexStep
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetExpire() *Expire {
+	if x != nil {
+		if x, ok := x.Body.(*Command_Expire); ok {
+			return x.Expire
 		}
 	}
 	return nil
@@ -926,6 +936,10 @@ type Command_IndexStep struct {
 	IndexStep *IndexStep `protobuf:"bytes,1601,opt,name=index_step,json=indexStep,proto3,oneof"`
 }
 
+type Command_Expire struct {
+	Expire *Expire `protobuf:"bytes,1940,opt,name=expire,proto3,oneof"`
+}
+
 type Command_MatchStep struct {
 	MatchStep *Step `protobuf:"bytes,62,opt,name=match_step,json=matchStep,proto3,oneof"`
 }
@@ -1048,6 +1062,8 @@ func (*Command_SetQuota) isCommand_Body() {}
 func (*Command_SetIndex) isCommand_Body() {}
 
 func (*Command_IndexStep) isCommand_Body() {}
+
+func (*Command_Expire) isCommand_Body() {}
 
 func (*Command_MatchStep) isCommand_Body() {}
 
@@ -3493,8 +3509,10 @@ type Entry struct {
 	// Of a client's write: as in its Command. A replay's author is in its first resolution.
 	By string `protobuf:"bytes,63,opt,name=by,proto3" json:"by,omitempty"`
 	// The rows of its tenant's indexes that it changes. See apply/indexes.go.
-	IndexRows     *IndexRows `protobuf:"bytes,90,opt,name=index_rows,json=indexRows,proto3" json:"index_rows,omitempty"`
-	Indexing      *Indexing  `protobuf:"bytes,91,opt,name=indexing,proto3" json:"indexing,omitempty"`
+	IndexRows *IndexRows `protobuf:"bytes,90,opt,name=index_rows,json=indexRows,proto3" json:"index_rows,omitempty"`
+	Indexing  *Indexing  `protobuf:"bytes,91,opt,name=indexing,proto3" json:"indexing,omitempty"`
+	// Of a write: no client made it. It deletes records whose time had come. See apply/indexes_expiry.go.
+	Expired       bool `protobuf:"varint,94,opt,name=expired,proto3" json:"expired,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3912,6 +3930,13 @@ func (x *Entry) GetIndexing() *Indexing {
 		return x.Indexing
 	}
 	return nil
+}
+
+func (x *Entry) GetExpired() bool {
+	if x != nil {
+		return x.Expired
+	}
+	return false
 }
 
 // Identity tells the tenants of one name apart. See scope.go.
@@ -6539,9 +6564,11 @@ type State struct {
 	// The feature level by whose rules commands are applied. It is zero below level 4. See level.go.
 	Level uint32 `protobuf:"varint,995,opt,name=level,proto3" json:"level,omitempty"`
 	// If set, tenants from this name on may have an index that this region must take a step of.
-	IndexFrom     *string `protobuf:"bytes,1600,opt,name=index_from,json=indexFrom,proto3,oneof" json:"index_from,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IndexFrom *string `protobuf:"bytes,1600,opt,name=index_from,json=indexFrom,proto3,oneof" json:"index_from,omitempty"`
+	// Some tenant has had an index that expires records.
+	ExpiresRecords bool `protobuf:"varint,1940,opt,name=expires_records,json=expiresRecords,proto3" json:"expires_records,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *State) Reset() {
@@ -7076,6 +7103,13 @@ func (x *State) GetIndexFrom() string {
 		return *x.IndexFrom
 	}
 	return ""
+}
+
+func (x *State) GetExpiresRecords() bool {
+	if x != nil {
+		return x.ExpiresRecords
+	}
+	return false
 }
 
 // Leftover says that a deleted tenant's dictionaries were kept, since another's lost write under its name may need them.
@@ -8374,6 +8408,69 @@ func (x *IndexStep) GetLostRecords() []string {
 }
 
 // Indexes are a tenant's, in the order of their IDs.
+// Expire deletes those of some records that are still due. See apply/indexes_expiry.go.
+type Expire struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Tenant string                 `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	// The rows of one index by which the leader found them, in order.
+	Rows []*IndexRow `protobuf:"bytes,2,rep,name=rows,proto3" json:"rows,omitempty"`
+	// A time that the calendars of two machines have reached.
+	UnixSeconds   int64 `protobuf:"varint,3,opt,name=unix_seconds,json=unixSeconds,proto3" json:"unix_seconds,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Expire) Reset() {
+	*x = Expire{}
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[79]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Expire) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Expire) ProtoMessage() {}
+
+func (x *Expire) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[79]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Expire.ProtoReflect.Descriptor instead.
+func (*Expire) Descriptor() ([]byte, []int) {
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{79}
+}
+
+func (x *Expire) GetTenant() string {
+	if x != nil {
+		return x.Tenant
+	}
+	return ""
+}
+
+func (x *Expire) GetRows() []*IndexRow {
+	if x != nil {
+		return x.Rows
+	}
+	return nil
+}
+
+func (x *Expire) GetUnixSeconds() int64 {
+	if x != nil {
+		return x.UnixSeconds
+	}
+	return 0
+}
+
 type Indexes struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	All           []*Index               `protobuf:"bytes,1,rep,name=all,proto3" json:"all,omitempty"`
@@ -8383,7 +8480,7 @@ type Indexes struct {
 
 func (x *Indexes) Reset() {
 	*x = Indexes{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[79]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[80]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8395,7 +8492,7 @@ func (x *Indexes) String() string {
 func (*Indexes) ProtoMessage() {}
 
 func (x *Indexes) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[79]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[80]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8408,7 +8505,7 @@ func (x *Indexes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Indexes.ProtoReflect.Descriptor instead.
 func (*Indexes) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{79}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{80}
 }
 
 func (x *Indexes) GetAll() []*Index {
@@ -8441,7 +8538,7 @@ type Index struct {
 
 func (x *Index) Reset() {
 	*x = Index{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[80]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[81]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8453,7 +8550,7 @@ func (x *Index) String() string {
 func (*Index) ProtoMessage() {}
 
 func (x *Index) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[80]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[81]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8466,7 +8563,7 @@ func (x *Index) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Index.ProtoReflect.Descriptor instead.
 func (*Index) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{80}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{81}
 }
 
 func (x *Index) GetId() uint32 {
@@ -8547,7 +8644,7 @@ type Indexing struct {
 
 func (x *Indexing) Reset() {
 	*x = Indexing{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[81]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[82]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8559,7 +8656,7 @@ func (x *Indexing) String() string {
 func (*Indexing) ProtoMessage() {}
 
 func (x *Indexing) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[81]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[82]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8572,7 +8669,7 @@ func (x *Indexing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Indexing.ProtoReflect.Descriptor instead.
 func (*Indexing) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{81}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{82}
 }
 
 func (x *Indexing) GetWas() *Index {
@@ -8613,7 +8710,7 @@ type IndexRows struct {
 
 func (x *IndexRows) Reset() {
 	*x = IndexRows{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[82]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[83]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8625,7 +8722,7 @@ func (x *IndexRows) String() string {
 func (*IndexRows) ProtoMessage() {}
 
 func (x *IndexRows) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[82]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[83]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8638,7 +8735,7 @@ func (x *IndexRows) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexRows.ProtoReflect.Descriptor instead.
 func (*IndexRows) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{82}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{83}
 }
 
 func (x *IndexRows) GetRemoved() []*IndexRow {
@@ -8666,7 +8763,7 @@ type IndexRow struct {
 
 func (x *IndexRow) Reset() {
 	*x = IndexRow{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[83]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[84]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8678,7 +8775,7 @@ func (x *IndexRow) String() string {
 func (*IndexRow) ProtoMessage() {}
 
 func (x *IndexRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[83]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[84]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8691,7 +8788,7 @@ func (x *IndexRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexRow.ProtoReflect.Descriptor instead.
 func (*IndexRow) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{83}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{84}
 }
 
 func (x *IndexRow) GetKey() []byte {
@@ -8719,7 +8816,7 @@ type Histories_QuotaNote struct {
 
 func (x *Histories_QuotaNote) Reset() {
 	*x = Histories_QuotaNote{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[84]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[85]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8731,7 +8828,7 @@ func (x *Histories_QuotaNote) String() string {
 func (*Histories_QuotaNote) ProtoMessage() {}
 
 func (x *Histories_QuotaNote) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[84]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[85]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8765,7 +8862,7 @@ var File_internal_core_shard_shardpb_shard_proto protoreflect.FileDescriptor
 
 const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\n" +
-	"'internal/core/shard/shardpb/shard.proto\x12\x0ehomeport.shard\x1a-internal/core/shard/ownership/ownership.proto\x1a\x16homeportv1/admin.proto\x1a\x15homeportv1/data.proto\x1a\x19homeportv1/homeport.proto\"\xc3\x18\n" +
+	"'internal/core/shard/shardpb/shard.proto\x12\x0ehomeport.shard\x1a-internal/core/shard/ownership/ownership.proto\x1a\x16homeportv1/admin.proto\x1a\x15homeportv1/data.proto\x1a\x19homeportv1/homeport.proto\"\xf6\x18\n" +
 	"\aCommand\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x17\n" +
 	"\aunix_ms\x18\x02 \x01(\x03R\x06unixMs\x124\n" +
@@ -8793,7 +8890,8 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\tset_quota\x18P \x01(\v2\x18.homeport.shard.SetQuotaH\x00R\bsetQuota\x128\n" +
 	"\tset_index\x18\xc0\f \x01(\v2\x18.homeport.shard.SetIndexH\x00R\bsetIndex\x12;\n" +
 	"\n" +
-	"index_step\x18\xc1\f \x01(\v2\x19.homeport.shard.IndexStepH\x00R\tindexStep\x125\n" +
+	"index_step\x18\xc1\f \x01(\v2\x19.homeport.shard.IndexStepH\x00R\tindexStep\x121\n" +
+	"\x06expire\x18\x94\x0f \x01(\v2\x16.homeport.shard.ExpireH\x00R\x06expire\x125\n" +
 	"\n" +
 	"match_step\x18> \x01(\v2\x14.homeport.shard.StepH\x00R\tmatchStep\x126\n" +
 	"\n" +
@@ -9047,7 +9145,7 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\tLostValue\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\rR\x04size\x12\x10\n" +
-	"\x03crc\x18\x03 \x01(\aR\x03crc\"\xaf\x11\n" +
+	"\x03crc\x18\x03 \x01(\aR\x03crc\"\xc9\x11\n" +
 	"\x05Entry\x12(\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x14.homeport.shard.KindR\x04kind\x12\x17\n" +
 	"\aunix_ms\x18\x02 \x01(\x03R\x06unixMs\x12\x16\n" +
@@ -9113,7 +9211,8 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\x02by\x18? \x01(\tR\x02by\x128\n" +
 	"\n" +
 	"index_rows\x18Z \x01(\v2\x19.homeport.shard.IndexRowsR\tindexRows\x124\n" +
-	"\bindexing\x18[ \x01(\v2\x18.homeport.shard.IndexingR\bindexingB\f\n" +
+	"\bindexing\x18[ \x01(\v2\x18.homeport.shard.IndexingR\bindexing\x12\x18\n" +
+	"\aexpired\x18^ \x01(\bR\aexpiredB\f\n" +
 	"\n" +
 	"_max_bytesB\x10\n" +
 	"\x0e_was_max_bytes\"Z\n" +
@@ -9348,7 +9447,7 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\x06branch\x18\x03 \x01(\fR\x06branch\x124\n" +
 	"\tparted_at\x18\x04 \x01(\v2\x17.homeport.shard.LogEndsR\bpartedAt\"$\n" +
 	"\fSameKeyItems\x12\x14\n" +
-	"\x05items\x18\x01 \x03(\fR\x05items\"\xdf\x19\n" +
+	"\x05items\x18\x01 \x03(\fR\x05items\"\x89\x1a\n" +
 	"\x05State\x12?\n" +
 	"\vshard_state\x18\x01 \x01(\v2\x1e.homeport.ownership.ShardStateR\n" +
 	"shardState\x12#\n" +
@@ -9442,7 +9541,8 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\x11entries_unaligned\x18\xc9\v \x01(\x04R\x10entriesUnaligned\x12\x15\n" +
 	"\x05level\x18\xe3\a \x01(\rR\x05level\x12#\n" +
 	"\n" +
-	"index_from\x18\xc0\f \x01(\tH\x04R\tindexFrom\x88\x01\x01B\x14\n" +
+	"index_from\x18\xc0\f \x01(\tH\x04R\tindexFrom\x88\x01\x01\x12(\n" +
+	"\x0fexpires_records\x18\x94\x0f \x01(\bR\x0eexpiresRecordsB\x14\n" +
 	"\x12_review_watches_atB\r\n" +
 	"\v_match_fromB\x1e\n" +
 	"\x1c_delivered_before_abandoningB\r\n" +
@@ -9557,7 +9657,11 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\x04step\x18\x04 \x01(\v2\x19.homeport.shard.IndexStepR\x04step\"H\n" +
 	"\tIndexStep\x12\x18\n" +
 	"\arecords\x18\x01 \x01(\rR\arecords\x12!\n" +
-	"\flost_records\x18\x02 \x03(\tR\vlostRecords\"2\n" +
+	"\flost_records\x18\x02 \x03(\tR\vlostRecords\"q\n" +
+	"\x06Expire\x12\x16\n" +
+	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12,\n" +
+	"\x04rows\x18\x02 \x03(\v2\x18.homeport.shard.IndexRowR\x04rows\x12!\n" +
+	"\funix_seconds\x18\x03 \x01(\x03R\vunixSeconds\"2\n" +
 	"\aIndexes\x12'\n" +
 	"\x03all\x18\x01 \x03(\v2\x15.homeport.shard.IndexR\x03all\"\xae\x02\n" +
 	"\x05Index\x12\x0e\n" +
@@ -9626,7 +9730,7 @@ func file_internal_core_shard_shardpb_shard_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_core_shard_shardpb_shard_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_core_shard_shardpb_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 85)
+var file_internal_core_shard_shardpb_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 86)
 var file_internal_core_shard_shardpb_shard_proto_goTypes = []any{
 	(Kind)(0),                          // 0: homeport.shard.Kind
 	(Purge_Stage)(0),                   // 1: homeport.shard.Purge.Stage
@@ -9709,29 +9813,30 @@ var file_internal_core_shard_shardpb_shard_proto_goTypes = []any{
 	(*Claims)(nil),                     // 78: homeport.shard.Claims
 	(*SetIndex)(nil),                   // 79: homeport.shard.SetIndex
 	(*IndexStep)(nil),                  // 80: homeport.shard.IndexStep
-	(*Indexes)(nil),                    // 81: homeport.shard.Indexes
-	(*Index)(nil),                      // 82: homeport.shard.Index
-	(*Indexing)(nil),                   // 83: homeport.shard.Indexing
-	(*IndexRows)(nil),                  // 84: homeport.shard.IndexRows
-	(*IndexRow)(nil),                   // 85: homeport.shard.IndexRow
-	(*Histories_QuotaNote)(nil),        // 86: homeport.shard.Histories.QuotaNote
-	(*homeportv1.CommitRequest)(nil),   // 87: homeport.v1.CommitRequest
-	(*homeportv1.DeletionStep)(nil),    // 88: homeport.v1.DeletionStep
-	(*homeportv1.TenantScope)(nil),     // 89: homeport.v1.TenantScope
-	(homeportv1.Region)(0),             // 90: homeport.v1.Region
-	(*homeportv1.SetQuotaRequest)(nil), // 91: homeport.v1.SetQuotaRequest
-	(*homeportv1.ResolveRequest)(nil),  // 92: homeport.v1.ResolveRequest
-	(*homeportv1.ReplayStep)(nil),      // 93: homeport.v1.ReplayStep
-	(*ownership.ShardState)(nil),       // 94: homeport.ownership.ShardState
-	(*homeportv1.Tenant)(nil),          // 95: homeport.v1.Tenant
-	(*homeportv1.Op)(nil),              // 96: homeport.v1.Op
-	(*homeportv1.LossWindow)(nil),      // 97: homeport.v1.LossWindow
-	(homeportv1.StrandedState)(0),      // 98: homeport.v1.StrandedState
-	(*homeportv1.Loss)(nil),            // 99: homeport.v1.Loss
-	(*homeportv1.IndexDefinition)(nil), // 100: homeport.v1.IndexDefinition
+	(*Expire)(nil),                     // 81: homeport.shard.Expire
+	(*Indexes)(nil),                    // 82: homeport.shard.Indexes
+	(*Index)(nil),                      // 83: homeport.shard.Index
+	(*Indexing)(nil),                   // 84: homeport.shard.Indexing
+	(*IndexRows)(nil),                  // 85: homeport.shard.IndexRows
+	(*IndexRow)(nil),                   // 86: homeport.shard.IndexRow
+	(*Histories_QuotaNote)(nil),        // 87: homeport.shard.Histories.QuotaNote
+	(*homeportv1.CommitRequest)(nil),   // 88: homeport.v1.CommitRequest
+	(*homeportv1.DeletionStep)(nil),    // 89: homeport.v1.DeletionStep
+	(*homeportv1.TenantScope)(nil),     // 90: homeport.v1.TenantScope
+	(homeportv1.Region)(0),             // 91: homeport.v1.Region
+	(*homeportv1.SetQuotaRequest)(nil), // 92: homeport.v1.SetQuotaRequest
+	(*homeportv1.ResolveRequest)(nil),  // 93: homeport.v1.ResolveRequest
+	(*homeportv1.ReplayStep)(nil),      // 94: homeport.v1.ReplayStep
+	(*ownership.ShardState)(nil),       // 95: homeport.ownership.ShardState
+	(*homeportv1.Tenant)(nil),          // 96: homeport.v1.Tenant
+	(*homeportv1.Op)(nil),              // 97: homeport.v1.Op
+	(*homeportv1.LossWindow)(nil),      // 98: homeport.v1.LossWindow
+	(homeportv1.StrandedState)(0),      // 99: homeport.v1.StrandedState
+	(*homeportv1.Loss)(nil),            // 100: homeport.v1.Loss
+	(*homeportv1.IndexDefinition)(nil), // 101: homeport.v1.IndexDefinition
 }
 var file_internal_core_shard_shardpb_shard_proto_depIdxs = []int32{
-	87,  // 0: homeport.shard.Command.commit:type_name -> homeport.v1.CommitRequest
+	88,  // 0: homeport.shard.Command.commit:type_name -> homeport.v1.CommitRequest
 	11,  // 1: homeport.shard.Command.batch:type_name -> homeport.shard.Batch
 	6,   // 2: homeport.shard.Command.create:type_name -> homeport.shard.Create
 	8,   // 3: homeport.shard.Command.move:type_name -> homeport.shard.Move
@@ -9750,166 +9855,168 @@ var file_internal_core_shard_shardpb_shard_proto_depIdxs = []int32{
 	7,   // 16: homeport.shard.Command.set_quota:type_name -> homeport.shard.SetQuota
 	79,  // 17: homeport.shard.Command.set_index:type_name -> homeport.shard.SetIndex
 	80,  // 18: homeport.shard.Command.index_step:type_name -> homeport.shard.IndexStep
-	23,  // 19: homeport.shard.Command.match_step:type_name -> homeport.shard.Step
-	23,  // 20: homeport.shard.Command.empty_step:type_name -> homeport.shard.Step
-	88,  // 21: homeport.shard.Command.condemn:type_name -> homeport.v1.DeletionStep
-	37,  // 22: homeport.shard.Command.purge_step:type_name -> homeport.shard.PurgeStep
-	26,  // 23: homeport.shard.Command.rescue:type_name -> homeport.shard.Rescue
-	23,  // 24: homeport.shard.Command.preserve_log:type_name -> homeport.shard.Step
-	25,  // 25: homeport.shard.Command.lost_entries:type_name -> homeport.shard.LostEntries
-	28,  // 26: homeport.shard.Command.restore:type_name -> homeport.shard.Restore
-	29,  // 27: homeport.shard.Command.set_aside:type_name -> homeport.shard.SetAside
-	12,  // 28: homeport.shard.Command.peer_restart:type_name -> homeport.shard.PeerRestart
-	23,  // 29: homeport.shard.Command.note_delivery:type_name -> homeport.shard.Step
-	23,  // 30: homeport.shard.Command.note_successor:type_name -> homeport.shard.Step
-	20,  // 31: homeport.shard.Command.keep_fork:type_name -> homeport.shard.KeepFork
-	23,  // 32: homeport.shard.Command.handover_step:type_name -> homeport.shard.Step
-	19,  // 33: homeport.shard.Command.extend_histories:type_name -> homeport.shard.Histories
-	76,  // 34: homeport.shard.Command.offered:type_name -> homeport.shard.TenantDictionary
-	5,   // 35: homeport.shard.Command.delivery:type_name -> homeport.shard.Delivery
-	4,   // 36: homeport.shard.Command.lost:type_name -> homeport.shard.LostRecord
-	89,  // 37: homeport.shard.Command.scope:type_name -> homeport.v1.TenantScope
-	89,  // 38: homeport.shard.Command.proposed_for:type_name -> homeport.v1.TenantScope
-	3,   // 39: homeport.shard.Command.time_passed:type_name -> homeport.shard.TimePassed
-	90,  // 40: homeport.shard.Create.home:type_name -> homeport.v1.Region
-	91,  // 41: homeport.shard.SetQuota.request:type_name -> homeport.v1.SetQuotaRequest
-	90,  // 42: homeport.shard.Move.to:type_name -> homeport.v1.Region
-	92,  // 43: homeport.shard.Resolve.request:type_name -> homeport.v1.ResolveRequest
-	93,  // 44: homeport.shard.ReplayClean.step:type_name -> homeport.v1.ReplayStep
-	90,  // 45: homeport.shard.Batch.origin:type_name -> homeport.v1.Region
-	14,  // 46: homeport.shard.Tick.backlog:type_name -> homeport.shard.Backlog
-	15,  // 47: homeport.shard.Backlog.parts:type_name -> homeport.shard.BacklogPart
-	94,  // 48: homeport.shard.Reconcile.peer_shard:type_name -> homeport.ownership.ShardState
-	17,  // 49: homeport.shard.Reconcile.peer_standing:type_name -> homeport.shard.PeerStanding
-	18,  // 50: homeport.shard.Reconcile.word:type_name -> homeport.shard.Word
-	95,  // 51: homeport.shard.Histories.tenants:type_name -> homeport.v1.Tenant
-	86,  // 52: homeport.shard.Histories.quota_notes:type_name -> homeport.shard.Histories.QuotaNote
-	18,  // 53: homeport.shard.KeepFork.word:type_name -> homeport.shard.Word
-	18,  // 54: homeport.shard.Vouch.word:type_name -> homeport.shard.Word
-	18,  // 55: homeport.shard.Takeover.word:type_name -> homeport.shard.Word
-	32,  // 56: homeport.shard.Salvage.entries:type_name -> homeport.shard.Entry
-	90,  // 57: homeport.shard.Salvage.origin:type_name -> homeport.v1.Region
-	64,  // 58: homeport.shard.Salvage.parted_at:type_name -> homeport.shard.LogEnds
-	54,  // 59: homeport.shard.Rescue.items:type_name -> homeport.shard.Item
-	54,  // 60: homeport.shard.Rescue.decisions:type_name -> homeport.shard.Item
-	54,  // 61: homeport.shard.Rescue.deferred:type_name -> homeport.shard.Item
-	61,  // 62: homeport.shard.Seed.state:type_name -> homeport.shard.State
-	31,  // 63: homeport.shard.Seed.lost:type_name -> homeport.shard.LostValue
-	31,  // 64: homeport.shard.SetAside.items:type_name -> homeport.shard.LostValue
-	52,  // 65: homeport.shard.Lacking.decided:type_name -> homeport.shard.Resolution
-	0,   // 66: homeport.shard.Entry.kind:type_name -> homeport.shard.Kind
-	96,  // 67: homeport.shard.Entry.ops:type_name -> homeport.v1.Op
-	50,  // 68: homeport.shard.Entry.undo:type_name -> homeport.shard.Undo
-	90,  // 69: homeport.shard.Entry.first_home:type_name -> homeport.v1.Region
-	51,  // 70: homeport.shard.Entry.handovers:type_name -> homeport.shard.Handover
-	52,  // 71: homeport.shard.Entry.resolutions:type_name -> homeport.shard.Resolution
-	97,  // 72: homeport.shard.Entry.loss:type_name -> homeport.v1.LossWindow
-	39,  // 73: homeport.shard.Entry.asked:type_name -> homeport.shard.Asked
-	44,  // 74: homeport.shard.Entry.marks:type_name -> homeport.shard.MarkChange
-	41,  // 75: homeport.shard.Entry.numbers:type_name -> homeport.shard.NumbersChange
-	54,  // 76: homeport.shard.Entry.rescued:type_name -> homeport.shard.Item
-	45,  // 77: homeport.shard.Entry.piece_of:type_name -> homeport.shard.KeyedRequest
-	64,  // 78: homeport.shard.Entry.keys_through:type_name -> homeport.shard.LogEnds
-	64,  // 79: homeport.shard.Entry.keys_unguarded:type_name -> homeport.shard.LogEnds
-	34,  // 80: homeport.shard.Entry.removal:type_name -> homeport.shard.Removal
-	46,  // 81: homeport.shard.Entry.settings:type_name -> homeport.shard.Setting
-	54,  // 82: homeport.shard.Entry.decisions:type_name -> homeport.shard.Item
-	71,  // 83: homeport.shard.Entry.order:type_name -> homeport.shard.OrderRecord
-	54,  // 84: homeport.shard.Entry.deferred:type_name -> homeport.shard.Item
-	77,  // 85: homeport.shard.Entry.claim_rule:type_name -> homeport.shard.ClaimRule
-	78,  // 86: homeport.shard.Entry.claims:type_name -> homeport.shard.Claims
-	84,  // 87: homeport.shard.Entry.index_rows:type_name -> homeport.shard.IndexRows
-	83,  // 88: homeport.shard.Entry.indexing:type_name -> homeport.shard.Indexing
-	90,  // 89: homeport.shard.Identity.first_home:type_name -> homeport.v1.Region
-	33,  // 90: homeport.shard.Removal.condemned:type_name -> homeport.shard.Identity
-	35,  // 91: homeport.shard.Removal.was:type_name -> homeport.shard.Deletion
-	35,  // 92: homeport.shard.Removal.now:type_name -> homeport.shard.Deletion
-	90,  // 93: homeport.shard.Deletion.origin:type_name -> homeport.v1.Region
-	64,  // 94: homeport.shard.Deletion.through:type_name -> homeport.shard.LogEnds
-	1,   // 95: homeport.shard.Purge.stage:type_name -> homeport.shard.Purge.Stage
-	33,  // 96: homeport.shard.Purge.only:type_name -> homeport.shard.Identity
-	23,  // 97: homeport.shard.PurgeStep.step:type_name -> homeport.shard.Step
-	64,  // 98: homeport.shard.LogPurge.through:type_name -> homeport.shard.LogEnds
-	90,  // 99: homeport.shard.Numbers.last_origin:type_name -> homeport.v1.Region
-	40,  // 100: homeport.shard.NumbersChange.was:type_name -> homeport.shard.Numbers
-	40,  // 101: homeport.shard.NumbersChange.now:type_name -> homeport.shard.Numbers
-	42,  // 102: homeport.shard.NumbersChange.counts:type_name -> homeport.shard.CountChange
-	43,  // 103: homeport.shard.MarkChange.was:type_name -> homeport.shard.Mark
-	43,  // 104: homeport.shard.MarkChange.now:type_name -> homeport.shard.Mark
-	0,   // 105: homeport.shard.Setting.kind:type_name -> homeport.shard.Kind
-	47,  // 106: homeport.shard.Setting.decision:type_name -> homeport.shard.Decision
-	47,  // 107: homeport.shard.Setting.was:type_name -> homeport.shard.Decision
-	90,  // 108: homeport.shard.Decision.origin:type_name -> homeport.v1.Region
-	47,  // 109: homeport.shard.Decision.again:type_name -> homeport.shard.Decision
-	90,  // 110: homeport.shard.Decision.first_home:type_name -> homeport.v1.Region
-	90,  // 111: homeport.shard.Decision.home:type_name -> homeport.v1.Region
-	47,  // 112: homeport.shard.Decision.earlier:type_name -> homeport.shard.Decision
-	49,  // 113: homeport.shard.KeyList.stranded:type_name -> homeport.shard.FirstStranded
-	64,  // 114: homeport.shard.KeyList.through:type_name -> homeport.shard.LogEnds
-	64,  // 115: homeport.shard.KeyList.shared:type_name -> homeport.shard.LogEnds
-	90,  // 116: homeport.shard.Undo.last_origin:type_name -> homeport.v1.Region
-	90,  // 117: homeport.shard.Handover.home:type_name -> homeport.v1.Region
-	90,  // 118: homeport.shard.Handover.owner:type_name -> homeport.v1.Region
-	90,  // 119: homeport.shard.Handover.was_home:type_name -> homeport.v1.Region
-	90,  // 120: homeport.shard.Handover.was_owner:type_name -> homeport.v1.Region
-	98,  // 121: homeport.shard.Resolution.state:type_name -> homeport.v1.StrandedState
-	53,  // 122: homeport.shard.Resolution.beneath:type_name -> homeport.shard.Beneath
-	32,  // 123: homeport.shard.Item.write:type_name -> homeport.shard.Entry
-	90,  // 124: homeport.shard.Item.origin:type_name -> homeport.v1.Region
-	98,  // 125: homeport.shard.Item.state:type_name -> homeport.v1.StrandedState
-	53,  // 126: homeport.shard.Item.beneath:type_name -> homeport.shard.Beneath
-	94,  // 127: homeport.shard.Item.known:type_name -> homeport.ownership.ShardState
-	48,  // 128: homeport.shard.Item.keys:type_name -> homeport.shard.KeyList
-	90,  // 129: homeport.shard.Item.first_home:type_name -> homeport.v1.Region
-	55,  // 130: homeport.shard.Item.diverged:type_name -> homeport.shard.Diverged
-	98,  // 131: homeport.shard.ItemOutline.state:type_name -> homeport.v1.StrandedState
-	58,  // 132: homeport.shard.Watch.periods:type_name -> homeport.shard.WatchPeriod
-	59,  // 133: homeport.shard.Watch.forks:type_name -> homeport.shard.Fork
-	64,  // 134: homeport.shard.Fork.parted_at:type_name -> homeport.shard.LogEnds
-	94,  // 135: homeport.shard.State.shard_state:type_name -> homeport.ownership.ShardState
-	70,  // 136: homeport.shard.State.takeovers:type_name -> homeport.shard.TakeoverRecord
-	71,  // 137: homeport.shard.State.orders:type_name -> homeport.shard.OrderRecord
-	71,  // 138: homeport.shard.State.peer_orders:type_name -> homeport.shard.OrderRecord
-	73,  // 139: homeport.shard.State.losses:type_name -> homeport.shard.LossRecord
-	72,  // 140: homeport.shard.State.milestones:type_name -> homeport.shard.Milestone
-	69,  // 141: homeport.shard.State.held_generations:type_name -> homeport.shard.HeldGenerations
-	68,  // 142: homeport.shard.State.generation_ends:type_name -> homeport.shard.GenerationEnd
-	64,  // 143: homeport.shard.State.keys_due:type_name -> homeport.shard.LogEnds
-	64,  // 144: homeport.shard.State.keys_expiring:type_name -> homeport.shard.LogEnds
-	64,  // 145: homeport.shard.State.keys_expired:type_name -> homeport.shard.LogEnds
-	65,  // 146: homeport.shard.State.outbox_keys:type_name -> homeport.shard.KeyAges
-	65,  // 147: homeport.shard.State.inbox_keys:type_name -> homeport.shard.KeyAges
-	64,  // 148: homeport.shard.State.keys_unguarded:type_name -> homeport.shard.LogEnds
-	66,  // 149: homeport.shard.State.key_doubts:type_name -> homeport.shard.KeyDoubts
-	36,  // 150: homeport.shard.State.purges:type_name -> homeport.shard.Purge
-	38,  // 151: homeport.shard.State.log_purges:type_name -> homeport.shard.LogPurge
-	38,  // 152: homeport.shard.State.logs_purged:type_name -> homeport.shard.LogPurge
-	97,  // 153: homeport.shard.State.loss:type_name -> homeport.v1.LossWindow
-	14,  // 154: homeport.shard.State.backlog:type_name -> homeport.shard.Backlog
-	63,  // 155: homeport.shard.State.replay:type_name -> homeport.shard.Replay
-	25,  // 156: homeport.shard.State.lost_entries:type_name -> homeport.shard.LostEntries
-	62,  // 157: homeport.shard.State.leftovers:type_name -> homeport.shard.Leftover
-	64,  // 158: homeport.shard.Leftover.dropped:type_name -> homeport.shard.LogEnds
-	67,  // 159: homeport.shard.KeyAges.brackets:type_name -> homeport.shard.KeyBracket
-	64,  // 160: homeport.shard.KeyDoubts.through:type_name -> homeport.shard.LogEnds
-	64,  // 161: homeport.shard.GenerationEnd.logs:type_name -> homeport.shard.LogEnds
-	97,  // 162: homeport.shard.TakeoverRecord.loss:type_name -> homeport.v1.LossWindow
-	77,  // 163: homeport.shard.TakeoverRecord.claim_rule:type_name -> homeport.shard.ClaimRule
-	99,  // 164: homeport.shard.LossRecord.loss:type_name -> homeport.v1.Loss
-	73,  // 165: homeport.shard.Losses.records:type_name -> homeport.shard.LossRecord
-	100, // 166: homeport.shard.SetIndex.definition:type_name -> homeport.v1.IndexDefinition
-	80,  // 167: homeport.shard.SetIndex.step:type_name -> homeport.shard.IndexStep
-	82,  // 168: homeport.shard.Indexes.all:type_name -> homeport.shard.Index
-	100, // 169: homeport.shard.Index.definition:type_name -> homeport.v1.IndexDefinition
-	82,  // 170: homeport.shard.Indexing.was:type_name -> homeport.shard.Index
-	82,  // 171: homeport.shard.Indexing.now:type_name -> homeport.shard.Index
-	85,  // 172: homeport.shard.IndexRows.removed:type_name -> homeport.shard.IndexRow
-	85,  // 173: homeport.shard.IndexRows.added:type_name -> homeport.shard.IndexRow
-	174, // [174:174] is the sub-list for method output_type
-	174, // [174:174] is the sub-list for method input_type
-	174, // [174:174] is the sub-list for extension type_name
-	174, // [174:174] is the sub-list for extension extendee
-	0,   // [0:174] is the sub-list for field type_name
+	81,  // 19: homeport.shard.Command.expire:type_name -> homeport.shard.Expire
+	23,  // 20: homeport.shard.Command.match_step:type_name -> homeport.shard.Step
+	23,  // 21: homeport.shard.Command.empty_step:type_name -> homeport.shard.Step
+	89,  // 22: homeport.shard.Command.condemn:type_name -> homeport.v1.DeletionStep
+	37,  // 23: homeport.shard.Command.purge_step:type_name -> homeport.shard.PurgeStep
+	26,  // 24: homeport.shard.Command.rescue:type_name -> homeport.shard.Rescue
+	23,  // 25: homeport.shard.Command.preserve_log:type_name -> homeport.shard.Step
+	25,  // 26: homeport.shard.Command.lost_entries:type_name -> homeport.shard.LostEntries
+	28,  // 27: homeport.shard.Command.restore:type_name -> homeport.shard.Restore
+	29,  // 28: homeport.shard.Command.set_aside:type_name -> homeport.shard.SetAside
+	12,  // 29: homeport.shard.Command.peer_restart:type_name -> homeport.shard.PeerRestart
+	23,  // 30: homeport.shard.Command.note_delivery:type_name -> homeport.shard.Step
+	23,  // 31: homeport.shard.Command.note_successor:type_name -> homeport.shard.Step
+	20,  // 32: homeport.shard.Command.keep_fork:type_name -> homeport.shard.KeepFork
+	23,  // 33: homeport.shard.Command.handover_step:type_name -> homeport.shard.Step
+	19,  // 34: homeport.shard.Command.extend_histories:type_name -> homeport.shard.Histories
+	76,  // 35: homeport.shard.Command.offered:type_name -> homeport.shard.TenantDictionary
+	5,   // 36: homeport.shard.Command.delivery:type_name -> homeport.shard.Delivery
+	4,   // 37: homeport.shard.Command.lost:type_name -> homeport.shard.LostRecord
+	90,  // 38: homeport.shard.Command.scope:type_name -> homeport.v1.TenantScope
+	90,  // 39: homeport.shard.Command.proposed_for:type_name -> homeport.v1.TenantScope
+	3,   // 40: homeport.shard.Command.time_passed:type_name -> homeport.shard.TimePassed
+	91,  // 41: homeport.shard.Create.home:type_name -> homeport.v1.Region
+	92,  // 42: homeport.shard.SetQuota.request:type_name -> homeport.v1.SetQuotaRequest
+	91,  // 43: homeport.shard.Move.to:type_name -> homeport.v1.Region
+	93,  // 44: homeport.shard.Resolve.request:type_name -> homeport.v1.ResolveRequest
+	94,  // 45: homeport.shard.ReplayClean.step:type_name -> homeport.v1.ReplayStep
+	91,  // 46: homeport.shard.Batch.origin:type_name -> homeport.v1.Region
+	14,  // 47: homeport.shard.Tick.backlog:type_name -> homeport.shard.Backlog
+	15,  // 48: homeport.shard.Backlog.parts:type_name -> homeport.shard.BacklogPart
+	95,  // 49: homeport.shard.Reconcile.peer_shard:type_name -> homeport.ownership.ShardState
+	17,  // 50: homeport.shard.Reconcile.peer_standing:type_name -> homeport.shard.PeerStanding
+	18,  // 51: homeport.shard.Reconcile.word:type_name -> homeport.shard.Word
+	96,  // 52: homeport.shard.Histories.tenants:type_name -> homeport.v1.Tenant
+	87,  // 53: homeport.shard.Histories.quota_notes:type_name -> homeport.shard.Histories.QuotaNote
+	18,  // 54: homeport.shard.KeepFork.word:type_name -> homeport.shard.Word
+	18,  // 55: homeport.shard.Vouch.word:type_name -> homeport.shard.Word
+	18,  // 56: homeport.shard.Takeover.word:type_name -> homeport.shard.Word
+	32,  // 57: homeport.shard.Salvage.entries:type_name -> homeport.shard.Entry
+	91,  // 58: homeport.shard.Salvage.origin:type_name -> homeport.v1.Region
+	64,  // 59: homeport.shard.Salvage.parted_at:type_name -> homeport.shard.LogEnds
+	54,  // 60: homeport.shard.Rescue.items:type_name -> homeport.shard.Item
+	54,  // 61: homeport.shard.Rescue.decisions:type_name -> homeport.shard.Item
+	54,  // 62: homeport.shard.Rescue.deferred:type_name -> homeport.shard.Item
+	61,  // 63: homeport.shard.Seed.state:type_name -> homeport.shard.State
+	31,  // 64: homeport.shard.Seed.lost:type_name -> homeport.shard.LostValue
+	31,  // 65: homeport.shard.SetAside.items:type_name -> homeport.shard.LostValue
+	52,  // 66: homeport.shard.Lacking.decided:type_name -> homeport.shard.Resolution
+	0,   // 67: homeport.shard.Entry.kind:type_name -> homeport.shard.Kind
+	97,  // 68: homeport.shard.Entry.ops:type_name -> homeport.v1.Op
+	50,  // 69: homeport.shard.Entry.undo:type_name -> homeport.shard.Undo
+	91,  // 70: homeport.shard.Entry.first_home:type_name -> homeport.v1.Region
+	51,  // 71: homeport.shard.Entry.handovers:type_name -> homeport.shard.Handover
+	52,  // 72: homeport.shard.Entry.resolutions:type_name -> homeport.shard.Resolution
+	98,  // 73: homeport.shard.Entry.loss:type_name -> homeport.v1.LossWindow
+	39,  // 74: homeport.shard.Entry.asked:type_name -> homeport.shard.Asked
+	44,  // 75: homeport.shard.Entry.marks:type_name -> homeport.shard.MarkChange
+	41,  // 76: homeport.shard.Entry.numbers:type_name -> homeport.shard.NumbersChange
+	54,  // 77: homeport.shard.Entry.rescued:type_name -> homeport.shard.Item
+	45,  // 78: homeport.shard.Entry.piece_of:type_name -> homeport.shard.KeyedRequest
+	64,  // 79: homeport.shard.Entry.keys_through:type_name -> homeport.shard.LogEnds
+	64,  // 80: homeport.shard.Entry.keys_unguarded:type_name -> homeport.shard.LogEnds
+	34,  // 81: homeport.shard.Entry.removal:type_name -> homeport.shard.Removal
+	46,  // 82: homeport.shard.Entry.settings:type_name -> homeport.shard.Setting
+	54,  // 83: homeport.shard.Entry.decisions:type_name -> homeport.shard.Item
+	71,  // 84: homeport.shard.Entry.order:type_name -> homeport.shard.OrderRecord
+	54,  // 85: homeport.shard.Entry.deferred:type_name -> homeport.shard.Item
+	77,  // 86: homeport.shard.Entry.claim_rule:type_name -> homeport.shard.ClaimRule
+	78,  // 87: homeport.shard.Entry.claims:type_name -> homeport.shard.Claims
+	85,  // 88: homeport.shard.Entry.index_rows:type_name -> homeport.shard.IndexRows
+	84,  // 89: homeport.shard.Entry.indexing:type_name -> homeport.shard.Indexing
+	91,  // 90: homeport.shard.Identity.first_home:type_name -> homeport.v1.Region
+	33,  // 91: homeport.shard.Removal.condemned:type_name -> homeport.shard.Identity
+	35,  // 92: homeport.shard.Removal.was:type_name -> homeport.shard.Deletion
+	35,  // 93: homeport.shard.Removal.now:type_name -> homeport.shard.Deletion
+	91,  // 94: homeport.shard.Deletion.origin:type_name -> homeport.v1.Region
+	64,  // 95: homeport.shard.Deletion.through:type_name -> homeport.shard.LogEnds
+	1,   // 96: homeport.shard.Purge.stage:type_name -> homeport.shard.Purge.Stage
+	33,  // 97: homeport.shard.Purge.only:type_name -> homeport.shard.Identity
+	23,  // 98: homeport.shard.PurgeStep.step:type_name -> homeport.shard.Step
+	64,  // 99: homeport.shard.LogPurge.through:type_name -> homeport.shard.LogEnds
+	91,  // 100: homeport.shard.Numbers.last_origin:type_name -> homeport.v1.Region
+	40,  // 101: homeport.shard.NumbersChange.was:type_name -> homeport.shard.Numbers
+	40,  // 102: homeport.shard.NumbersChange.now:type_name -> homeport.shard.Numbers
+	42,  // 103: homeport.shard.NumbersChange.counts:type_name -> homeport.shard.CountChange
+	43,  // 104: homeport.shard.MarkChange.was:type_name -> homeport.shard.Mark
+	43,  // 105: homeport.shard.MarkChange.now:type_name -> homeport.shard.Mark
+	0,   // 106: homeport.shard.Setting.kind:type_name -> homeport.shard.Kind
+	47,  // 107: homeport.shard.Setting.decision:type_name -> homeport.shard.Decision
+	47,  // 108: homeport.shard.Setting.was:type_name -> homeport.shard.Decision
+	91,  // 109: homeport.shard.Decision.origin:type_name -> homeport.v1.Region
+	47,  // 110: homeport.shard.Decision.again:type_name -> homeport.shard.Decision
+	91,  // 111: homeport.shard.Decision.first_home:type_name -> homeport.v1.Region
+	91,  // 112: homeport.shard.Decision.home:type_name -> homeport.v1.Region
+	47,  // 113: homeport.shard.Decision.earlier:type_name -> homeport.shard.Decision
+	49,  // 114: homeport.shard.KeyList.stranded:type_name -> homeport.shard.FirstStranded
+	64,  // 115: homeport.shard.KeyList.through:type_name -> homeport.shard.LogEnds
+	64,  // 116: homeport.shard.KeyList.shared:type_name -> homeport.shard.LogEnds
+	91,  // 117: homeport.shard.Undo.last_origin:type_name -> homeport.v1.Region
+	91,  // 118: homeport.shard.Handover.home:type_name -> homeport.v1.Region
+	91,  // 119: homeport.shard.Handover.owner:type_name -> homeport.v1.Region
+	91,  // 120: homeport.shard.Handover.was_home:type_name -> homeport.v1.Region
+	91,  // 121: homeport.shard.Handover.was_owner:type_name -> homeport.v1.Region
+	99,  // 122: homeport.shard.Resolution.state:type_name -> homeport.v1.StrandedState
+	53,  // 123: homeport.shard.Resolution.beneath:type_name -> homeport.shard.Beneath
+	32,  // 124: homeport.shard.Item.write:type_name -> homeport.shard.Entry
+	91,  // 125: homeport.shard.Item.origin:type_name -> homeport.v1.Region
+	99,  // 126: homeport.shard.Item.state:type_name -> homeport.v1.StrandedState
+	53,  // 127: homeport.shard.Item.beneath:type_name -> homeport.shard.Beneath
+	95,  // 128: homeport.shard.Item.known:type_name -> homeport.ownership.ShardState
+	48,  // 129: homeport.shard.Item.keys:type_name -> homeport.shard.KeyList
+	91,  // 130: homeport.shard.Item.first_home:type_name -> homeport.v1.Region
+	55,  // 131: homeport.shard.Item.diverged:type_name -> homeport.shard.Diverged
+	99,  // 132: homeport.shard.ItemOutline.state:type_name -> homeport.v1.StrandedState
+	58,  // 133: homeport.shard.Watch.periods:type_name -> homeport.shard.WatchPeriod
+	59,  // 134: homeport.shard.Watch.forks:type_name -> homeport.shard.Fork
+	64,  // 135: homeport.shard.Fork.parted_at:type_name -> homeport.shard.LogEnds
+	95,  // 136: homeport.shard.State.shard_state:type_name -> homeport.ownership.ShardState
+	70,  // 137: homeport.shard.State.takeovers:type_name -> homeport.shard.TakeoverRecord
+	71,  // 138: homeport.shard.State.orders:type_name -> homeport.shard.OrderRecord
+	71,  // 139: homeport.shard.State.peer_orders:type_name -> homeport.shard.OrderRecord
+	73,  // 140: homeport.shard.State.losses:type_name -> homeport.shard.LossRecord
+	72,  // 141: homeport.shard.State.milestones:type_name -> homeport.shard.Milestone
+	69,  // 142: homeport.shard.State.held_generations:type_name -> homeport.shard.HeldGenerations
+	68,  // 143: homeport.shard.State.generation_ends:type_name -> homeport.shard.GenerationEnd
+	64,  // 144: homeport.shard.State.keys_due:type_name -> homeport.shard.LogEnds
+	64,  // 145: homeport.shard.State.keys_expiring:type_name -> homeport.shard.LogEnds
+	64,  // 146: homeport.shard.State.keys_expired:type_name -> homeport.shard.LogEnds
+	65,  // 147: homeport.shard.State.outbox_keys:type_name -> homeport.shard.KeyAges
+	65,  // 148: homeport.shard.State.inbox_keys:type_name -> homeport.shard.KeyAges
+	64,  // 149: homeport.shard.State.keys_unguarded:type_name -> homeport.shard.LogEnds
+	66,  // 150: homeport.shard.State.key_doubts:type_name -> homeport.shard.KeyDoubts
+	36,  // 151: homeport.shard.State.purges:type_name -> homeport.shard.Purge
+	38,  // 152: homeport.shard.State.log_purges:type_name -> homeport.shard.LogPurge
+	38,  // 153: homeport.shard.State.logs_purged:type_name -> homeport.shard.LogPurge
+	98,  // 154: homeport.shard.State.loss:type_name -> homeport.v1.LossWindow
+	14,  // 155: homeport.shard.State.backlog:type_name -> homeport.shard.Backlog
+	63,  // 156: homeport.shard.State.replay:type_name -> homeport.shard.Replay
+	25,  // 157: homeport.shard.State.lost_entries:type_name -> homeport.shard.LostEntries
+	62,  // 158: homeport.shard.State.leftovers:type_name -> homeport.shard.Leftover
+	64,  // 159: homeport.shard.Leftover.dropped:type_name -> homeport.shard.LogEnds
+	67,  // 160: homeport.shard.KeyAges.brackets:type_name -> homeport.shard.KeyBracket
+	64,  // 161: homeport.shard.KeyDoubts.through:type_name -> homeport.shard.LogEnds
+	64,  // 162: homeport.shard.GenerationEnd.logs:type_name -> homeport.shard.LogEnds
+	98,  // 163: homeport.shard.TakeoverRecord.loss:type_name -> homeport.v1.LossWindow
+	77,  // 164: homeport.shard.TakeoverRecord.claim_rule:type_name -> homeport.shard.ClaimRule
+	100, // 165: homeport.shard.LossRecord.loss:type_name -> homeport.v1.Loss
+	73,  // 166: homeport.shard.Losses.records:type_name -> homeport.shard.LossRecord
+	101, // 167: homeport.shard.SetIndex.definition:type_name -> homeport.v1.IndexDefinition
+	80,  // 168: homeport.shard.SetIndex.step:type_name -> homeport.shard.IndexStep
+	86,  // 169: homeport.shard.Expire.rows:type_name -> homeport.shard.IndexRow
+	83,  // 170: homeport.shard.Indexes.all:type_name -> homeport.shard.Index
+	101, // 171: homeport.shard.Index.definition:type_name -> homeport.v1.IndexDefinition
+	83,  // 172: homeport.shard.Indexing.was:type_name -> homeport.shard.Index
+	83,  // 173: homeport.shard.Indexing.now:type_name -> homeport.shard.Index
+	86,  // 174: homeport.shard.IndexRows.removed:type_name -> homeport.shard.IndexRow
+	86,  // 175: homeport.shard.IndexRows.added:type_name -> homeport.shard.IndexRow
+	176, // [176:176] is the sub-list for method output_type
+	176, // [176:176] is the sub-list for method input_type
+	176, // [176:176] is the sub-list for extension type_name
+	176, // [176:176] is the sub-list for extension extendee
+	0,   // [0:176] is the sub-list for field type_name
 }
 
 func init() { file_internal_core_shard_shardpb_shard_proto_init() }
@@ -9940,6 +10047,7 @@ func file_internal_core_shard_shardpb_shard_proto_init() {
 		(*Command_SetQuota)(nil),
 		(*Command_SetIndex)(nil),
 		(*Command_IndexStep)(nil),
+		(*Command_Expire)(nil),
 		(*Command_MatchStep)(nil),
 		(*Command_EmptyStep)(nil),
 		(*Command_Condemn)(nil),
@@ -9969,14 +10077,14 @@ func file_internal_core_shard_shardpb_shard_proto_init() {
 	file_internal_core_shard_shardpb_shard_proto_msgTypes[68].OneofWrappers = []any{}
 	file_internal_core_shard_shardpb_shard_proto_msgTypes[69].OneofWrappers = []any{}
 	file_internal_core_shard_shardpb_shard_proto_msgTypes[76].OneofWrappers = []any{}
-	file_internal_core_shard_shardpb_shard_proto_msgTypes[80].OneofWrappers = []any{}
+	file_internal_core_shard_shardpb_shard_proto_msgTypes[81].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_core_shard_shardpb_shard_proto_rawDesc), len(file_internal_core_shard_shardpb_shard_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   85,
+			NumMessages:   86,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

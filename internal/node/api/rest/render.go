@@ -37,7 +37,7 @@ var (
 		"ReadLogResponse.unconfirmed", "ChangesResponse.unconfirmed", "Error.unconfirmed", "DigestResponse.unconfirmed",
 		"Operation.purged", "LogEntry.erased", "DigestResponse.differing_replicas", "DigestResponse.unread_replicas",
 		"Change.epoch", "Change.seq", "Change.token", "Change.ops", "Change.unix_ms", "Change.by", "Change.replay_of",
-		"ChangesResponse.damaged",
+		"Change.expired", "LogEntry.expired", "ChangesResponse.damaged",
 		"Record.value", "Record.etag", "Record.absent",
 		"StrandedWrite.resolves", "StrandedSummary.unjudged", "StrandedSummary.superseded",
 		"Operation.conflicting", "Operation.tenant", "Tenant.token",

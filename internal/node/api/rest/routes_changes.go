@@ -84,6 +84,9 @@ func appendChange(b []byte, c *pb.Change) []byte {
 	if c.ReplayOf != "" {
 		b = appendString(append(b, `,"replay_of":`...), c.ReplayOf)
 	}
+	if c.Expired {
+		b = append(b, `,"expired":true`...)
+	}
 	if c.Kind == pb.ChangeWrite || c.Kind == pb.ChangeRecords {
 		b = append(b, `,"ops":[`...)
 		for _, o := range c.Ops {

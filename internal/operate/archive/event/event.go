@@ -43,6 +43,7 @@ type Event struct {
 	Token        string `json:"token,omitzero"`
 	By           string `json:"by,omitzero"`
 	ReplayOf     string `json:"replay_of,omitzero"`
+	Expired      bool   `json:"expired,omitzero"`
 	// Settings is a pb.Tenant, with the fields that the kind tells of.
 	Settings jsontext.Value `json:"settings,omitzero"`
 }
@@ -130,6 +131,9 @@ func appendEvent(b []byte, c *pb.Change, arrival Arrival) []byte {
 	b = appendText(b, "token", c.Token)
 	b = appendText(b, "by", c.By)
 	b = appendText(b, "replay_of", c.ReplayOf)
+	if c.Expired {
+		b = append(appendName(b, "expired"), "true"...)
+	}
 	if len(c.Tenants) > 0 {
 		b = appendName(b, "settings")
 		b, _ = protojson.MarshalOptions{UseProtoNames: true}.MarshalAppend(b, c.Tenants[0]) // It has been decoded.

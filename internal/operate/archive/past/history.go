@@ -19,6 +19,8 @@ type Version struct {
 	// UnixMs is the time from which a restore gives this version.
 	UnixMs       int64
 	By, ReplayOf string
+	// Expired says that the record was deleted because its time had come.
+	Expired bool
 	// Copied says that the archive has the version only from a copy. It was written at or before UnixMs and Seq.
 	Copied bool
 	// TenantDeleted says that the record went with its tenant.
@@ -165,7 +167,7 @@ func (h *history) record(r event.Record) (err error) {
 		return err
 	}
 	h.value = value
-	return h.take(Version{Value: value, Epoch: e.Epoch, Seq: e.Seq, UnixMs: e.Time(), By: e.By, ReplayOf: e.ReplayOf})
+	return h.take(Version{Value: value, Epoch: e.Epoch, Seq: e.Seq, UnixMs: e.Time(), By: e.By, ReplayOf: e.ReplayOf, Expired: e.Expired})
 }
 
 func (h *history) hole(hole *folder.Hole, _ link) error {

@@ -127,6 +127,7 @@ FailoverPlan = TypedDict(
 
 class Index(TypedDict):
     detail: NotRequired[str]
+    expire: bool
     fields: list[str]
     keys: NotRequired[list[str]]
     name: str
@@ -139,6 +140,10 @@ Field: TypeAlias = str
 
 
 class IndexDefinition(TypedDict):
+    expire: NotRequired[bool]
+    """
+    With one field: its numbers are Unix seconds, and each record is deleted within a minute after its time.
+    """
     fields: list[Field]
     prefix: NotRequired[str]
     """
@@ -653,6 +658,7 @@ class Wait(TypedDict):
 class Change(TypedDict):
     by: NotRequired[str]
     epoch: NotRequired[int]
+    expired: NotRequired[bool]
     kind: Literal["reset", "records", "write", "deleted"]
     ops: NotRequired[list[Op]]
     replay_of: NotRequired[str]
@@ -742,6 +748,7 @@ class LogEntry(TypedDict):
     cut: int
     epoch: NotRequired[int]
     erased: NotRequired[bool]
+    expired: NotRequired[bool]
     kind: str
     offset: int
     ops: NotRequired[list[Op]]

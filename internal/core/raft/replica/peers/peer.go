@@ -101,6 +101,11 @@ func (p *Peer) Calendar(now machine.Instant) (_ time.Time, known bool) {
 	return time.UnixMilli(p.unixMs).Add(now.Sub(p.heartbeatAt)), p.heartbeatAt != 0
 }
 
+// ToldCalendar returns what the peer's calendar read in its last heartbeat, and when that was heard, or zero.
+func (p *Peer) ToldCalendar() (time.Time, machine.Instant) {
+	return time.UnixMilli(p.unixMs), p.heartbeatAt
+}
+
 // Want keeps heartbeats going with the peer for some seconds.
 func (p *Peer) Want() { p.wantedUntil = p.set.now() + wantedFor }
 

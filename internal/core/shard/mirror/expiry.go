@@ -1,0 +1,139 @@
+package mirror
+
+import (
+	"time"
+
+	"tidewell.dev/homeport/internal/core/raft/admission"
+	"tidewell.dev/homeport/internal/core/raft/replica"
+	"tidewell.dev/homeport/internal/core/shard/reads"
+	"tidewell.dev/homeport/internal/core/shard/shardpb"
+	"tidewell.dev/homeport/internal/machine"
+)
+
+// A leader surveys its shard's indexes with "expire" now and then, and lines up those that have rows whose time has come.
+// They take turns, one step each, so one with a million does not hold up another. Surveys and the reads for steps run off the
+// loop, and a shard with nothing due proposes nothing. None of this is stored: a new leader begins with a survey.
+
+const (
+	// surveyPeriod leaves most of the minute within which a record is promised to go.
+	surveyPeriod = 10 * time.Second
+	// surveyedAtOnce is in tenants, and expiredAtOnce in records. Each is about a millisecond's work.
+	surveyedAtOnce, expiredAtOnce = 256, 128
+)
+
+// sweep is a leader's search for records that are due.
+type sweep struct {
+	// surveyAt is when the next survey begins. surveyFrom is the tenant that one which is under way has reached, or empty.
+	surveyAt   machine.Instant
+	surveyFrom string
+	// line has the indexes that wait for a step. nextRow has each of those, and the one whose step is being read, with the
+	// row that it goes on from.
+	line    []reads.Expiring
+	nextRow map[reads.Expiring][]byte
+	reading bool
+	// found is the step that has been read, and is yet to be proposed.
+	found *shardpb.Expire
+	// foundBytes is what its records take, which its undo will hold.
+	foundBytes int
+	// notBefore paces the steps on a full disk.
+	notBefore machine.Instant
+}
+
+func (w *sweep) busy() bool { return len(w.nextRow) > 0 || w.found != nil }
+
+// expire takes the sweep one stage further. A region without its lease expires nothing: the other may have taken over, and
+// put a record's time off.
+func (s *stream) expire() {
+	w := &s.sweep
+	if !s.shard.State().ExpiresRecords || w.reading || !s.shard.ShardState().Writable() || !s.holdsLease() {
+		return
+	}
+	now := s.m.Now()
+	surveys := w.surveyFrom != "" || now >= w.surveyAt
+	if !surveys && !w.busy() {
+		return
+	}
+	past, known := s.shard.Group.SurelyPast()
+	switch {
+	case !known:
+	case w.found != nil:
+		s.proposeExpiry()
+	case surveys:
+		s.survey(past.Unix())
+	case now >= w.notBefore:
+		s.readExpiry(past.Unix())
+	}
+}
+
+func (s *stream) survey(unixSeconds int64) {
+	w, from := &s.sweep, s.sweep.surveyFrom
+	if from == "" {
+		w.surveyAt = s.m.Now().Add(surveyPeriod)
+	}
+	var due []reads.Expiring
+	var next string
+	s.readForSweep(func(r *reads.Reading) { due, next = r.DueIndexes(from, surveyedAtOnce, unixSeconds) }, func(bool) {
+		w.surveyFrom = next
+		if w.nextRow == nil {
+			w.nextRow = map[reads.Expiring][]byte{}
+		}
+		for _, x := range due {
+			if _, waits := w.nextRow[x]; !waits {
+				w.line = append(w.line, x)
+			}
+			w.nextRow[x] = nil // A write may have put a row behind the sweep.
+		}
+	})
+}
+
+// readExpiry gives the first index its turn. If the read fails, the next survey finds that index again.
+func (s *stream) readExpiry(unixSeconds int64) {
+	w, x := &s.sweep, s.sweep.line[0]
+	w.line = w.line[1:]
+	from := w.nextRow[x]
+	var rows []*shardpb.IndexRow
+	var next []byte
+	var fetched int
+	s.readForSweep(func(r *reads.Reading) {
+		rows, next = r.DueRows(x, from, expiredAtOnce, unixSeconds)
+		fetched = r.Fetched
+	}, func(ok bool) {
+		delete(w.nextRow, x)
+		if ok && next != nil {
+			w.line, w.nextRow[x] = append(w.line, x), next
+		}
+		if ok && len(rows) > 0 {
+			w.found = &shardpb.Expire{Tenant: x.Tenant, Rows: rows, UnixSeconds: unixSeconds}
+			w.foundBytes = fetched
+		}
+	})
+}
+
+func (s *stream) readForSweep(read func(*reads.Reading), done func(ok bool)) {
+	s.sweep.reading = true
+	var ok bool
+	s.m.Go(func() { ok = s.shard.Look(read) }, func() {
+		s.sweep.reading = false
+		done(ok)
+		if !s.ended && (s.sweep.busy() || s.sweep.surveyFrom != "") {
+			s.tend(s.mirror.lease.Standing())
+		}
+	})
+}
+
+// proposeExpiry goes on with a full disk, as a client's deletes do, and at their pace.
+func (s *stream) proposeExpiry() {
+	w, space := &s.sweep, s.shard.Space()
+	found := w.found
+	w.found = nil
+	if space.Exhausted || space.Room.Deletes < 0 {
+		w.line, w.nextRow = nil, nil
+		return
+	}
+	if space.Full {
+		w.notBefore = s.m.Now().Add(space.TimeToDelete(w.foundBytes + replica.DiskCopies*found.SizeVT()))
+	}
+	s.stepCosting(admission.Cost(len(found.Rows)), func(uint32) *shardpb.Command {
+		return s.shard.Expire(found.Tenant, found.Rows, found.UnixSeconds)
+	})
+}

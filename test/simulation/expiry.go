@@ -1,0 +1,101 @@
+package simulation
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"time"
+
+	"tidewell.dev/homeport/internal/limits"
+	pb "tidewell.dev/homeport/proto/homeportv1"
+	"tidewell.dev/homeport/test/history"
+	"tidewell.dev/homeport/test/history/market"
+)
+
+// expiringSeeds is as indexedSeeds, and adds carts that expire. The calendars of those runs are right, but for those that a
+// fault sets back, and one in each region that keeps stepping.
+const expiringSeeds = 8 * orderingSeeds
+
+func expires(seed uint64) bool { return seed/orderingSeeds%10 == expiringSeeds/orderingSeeds }
+
+// noteExpiry is told by every replica, perhaps more than once.
+func (r *run) noteExpiry(write *pb.Change, after string) {
+	if slices.ContainsFunc(r.history.Expiries, func(x *history.Expiry) bool { return x.Token == write.Token }) {
+		return
+	}
+	x := &history.Expiry{
+		Date:  r.date().Add(r.world.Now() / 100), // A clock may run so fast.
+		Token: write.Token, After: after, Tenant: strings.Clone(write.Tenant), Epoch: write.Epoch, Seq: write.Seq,
+	}
+	for _, op := range write.Ops {
+		x.Keys = append(x.Keys, op.Key)
+	}
+	r.history.Expiries = append(r.history.Expiries, x)
+}
+
+// planCalendarSteps keeps to one node of each region for the whole run, since two that are wrong alike could delete anything.
+func (r *run) planCalendarSteps(plan *rand.Rand) {
+	if !expires(r.seed) {
+		return
+	}
+	const day = 24 * time.Hour
+	for _, region := range regions {
+		p := r.nodes[region][r.seed%3]
+		for range 4 {
+			by := pick(plan, 0, 20*time.Second, 20*time.Second, day, 1000*day, -day)
+			r.later(between(plan, 0, r.duration), func() {
+				if p.machine != nil {
+					r.log.Warn("CALENDAR", "node", p.label, "by", by)
+					p.machine.SetCalendar(operatorsDate.Add(r.leapt + by))
+				}
+			})
+		}
+	}
+}
+
+// awaitExpiries demands that every cart goes within a minute after its time, once no fault is left. Nothing is then left to
+// expire, so the cluster can come to rest.
+func (r *run) awaitExpiries() {
+	if !expires(r.seed) {
+		return
+	}
+	r.correctCalendars()
+	r.awaitIndexes(pb.East)
+	r.awaitIndexes(pb.West)
+	last := r.date().Add(market.LongestCart)
+	for len(r.errs) == 0 {
+		err := r.noneDue(last)
+		if err == nil {
+			r.awaitRest("the expiries")
+			return
+		}
+		if r.date().Sub(last) > time.Minute {
+			r.failf("a record has outlived its time by a minute: %w", err)
+		}
+		r.world.Run(2 * time.Second)
+	}
+}
+
+// noneDue goes by the records, and not by the index.
+func (r *run) noneDue(date time.Time) error {
+	tenants, err := r.clients.tenants(pb.East)
+	for _, t := range tenants {
+		for _, x := range t.Indexes {
+			if !x.Expire || x.State != pb.IndexReady {
+				continue
+			}
+			list := &pb.ListRequest{Tenant: t.Name, Prefix: x.Prefix, Limit: limits.PageItems, Latest: true}
+			call := r.clients.ask(pb.East, &pb.Request{Body: &pb.Request_List{List: list}})
+			if !call.OK() {
+				return fmt.Errorf("%v", call)
+			}
+			for _, record := range call.Response.GetList().Items {
+				if history.IsDue(x.Definition(), record.Key, record.Value, date) {
+					return fmt.Errorf("%s has %s, %s", t.Name, record.Key, record.Value)
+				}
+			}
+		}
+	}
+	return err
+}
