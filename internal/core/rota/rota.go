@@ -12,6 +12,7 @@ package rota
 
 import (
 	"cmp"
+	"math"
 	"slices"
 )
 
@@ -25,6 +26,7 @@ type Rota[T any] struct {
 
 	all   []T // replaced, never changed
 	seats []*Seat
+	added int64
 
 	clock
 }
@@ -36,13 +38,21 @@ type clock struct {
 	allUntil int64
 	// rests says that members may rest during this beat.
 	rests bool
+	// dues is in the members' order. It is apart from the seats, so that a list costs no visit to each member's memory.
+	dues []due
+}
+
+// due says when a member is visited.
+type due struct {
+	until int64 // the last beat at which it is stirred
+	turn  int64 // the beat of each period at which it is visited in any case
 }
 
 // Seat is one member's place in a Rota.
 type Seat struct {
 	clock *clock
 	id    uint32
-	until int64 // the last beat at which it is stirred
+	index int // -1 once the member is removed
 }
 
 // New returns a rota in which each member is visited at least once in so many beats. If always is set, even a few rest.
@@ -58,17 +68,30 @@ func New[T any](period int, always bool) *Rota[T] {
 func (r *Rota[T]) Add(id uint32, member T) *Seat {
 	i, _ := r.find(id)
 	seat := &Seat{clock: &r.clock, id: id}
-	seat.Unsettle(int(r.period))
 	r.all = slices.Insert(slices.Clone(r.all), i, member)
 	r.seats = slices.Insert(r.seats, i, seat)
+	r.dues = slices.Insert(r.dues, i, due{until: r.beat + r.period, turn: r.added % r.period})
+	r.added++
+	r.renumber(i)
 	return seat
 }
 
 // Remove takes a member out, unless it has been.
 func (r *Rota[T]) Remove(seat *Seat) {
-	if i, found := r.find(seat.id); found && r.seats[i] == seat {
-		r.all = slices.Delete(slices.Clone(r.all), i, i+1)
-		r.seats = slices.Delete(r.seats, i, i+1)
+	i := seat.index
+	if i < 0 {
+		return
+	}
+	seat.index = -1
+	r.all = slices.Delete(slices.Clone(r.all), i, i+1)
+	r.seats = slices.Delete(r.seats, i, i+1)
+	r.dues = slices.Delete(r.dues, i, i+1)
+	r.renumber(i)
+}
+
+func (r *Rota[T]) renumber(from int) {
+	for i := from; i < len(r.seats); i++ {
+		r.seats[i].index = i
 	}
 }
 
@@ -98,9 +121,9 @@ func (r *Rota[T]) list(withTurns bool) (members []T) {
 	if r.allStirred() {
 		return r.all
 	}
-	turn := uint32(r.beat % r.period)
-	for i, s := range r.seats {
-		if s.until >= r.beat || withTurns && s.id%uint32(r.period) == turn {
+	turn := r.beat % r.period
+	for i, d := range r.dues {
+		if d.until >= r.beat || withTurns && d.turn == turn {
 			members = append(members, r.all[i])
 		}
 	}
@@ -116,12 +139,27 @@ func (c *clock) allStirred() bool { return !c.rests || c.allUntil >= c.beat }
 func (s *Seat) Stir() { s.Unsettle(1) }
 
 // Unsettle is Stir for several beats.
-func (s *Seat) Unsettle(beats int) { s.until = max(s.until, s.clock.beat+int64(beats)) }
+func (s *Seat) Unsettle(beats int) {
+	if s.index >= 0 {
+		s.clock.dues[s.index].until = max(s.until(), s.clock.beat+int64(beats))
+	}
+}
+
+// Index returns the member's place in All, or -1 once it is removed.
+func (s *Seat) Index() int { return s.index }
+
+// until returns the last beat at which the member is stirred. One that is removed never rests.
+func (s *Seat) until() int64 {
+	if s.index < 0 {
+		return math.MaxInt64
+	}
+	return s.clock.dues[s.index].until
+}
 
 // Resting reports whether the member is visited only in its turn.
-func (s *Seat) Resting() bool { return !s.clock.allStirred() && s.until < s.clock.beat }
+func (s *Seat) Resting() bool { return !s.clock.allStirred() && s.until() < s.clock.beat }
 
 // WillRest reports whether it will be Resting at the next beat, unless something stirs it.
 func (s *Seat) WillRest() bool {
-	return s.clock.rests && max(s.until, s.clock.allUntil) <= s.clock.beat
+	return s.clock.rests && max(s.until(), s.clock.allUntil) <= s.clock.beat
 }

@@ -129,7 +129,8 @@ func (r *Region) Report() *routerpb.Answer {
 			a.Shards = append(a.Shards, report)
 		}
 	}
-	for _, c := range r.host.Replicas() {
+	replicas, _ := r.host.RestlessReplicas()
+	for _, c := range replicas {
 		if c.Behind {
 			a.ReplicasBehind++
 		}

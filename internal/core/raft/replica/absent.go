@@ -234,7 +234,7 @@ type AwaitedVoter struct {
 
 // Awaited lists them all.
 func (h *Host) Awaited() (awaited []AwaitedVoter) {
-	for _, g := range h.sorted {
+	for _, g := range h.rota.Stirred() {
 		if g.verifier.sound || g.verifier.outsider || g.leader != nil || h.now-g.verifier.suspectSince < 2*latecomersWait {
 			continue
 		}

@@ -251,6 +251,9 @@ func (j *applyJob) finish() {
 		g.seat.Stir()
 	}
 	g.applied = j.applied
+	if g.membership() != before && g.lead != nil {
+		g.host.endRolls()
+	}
 	if g.membership() != before || j.comparison != 0 {
 		g.stir()
 	}
@@ -259,7 +262,7 @@ func (j *applyJob) finish() {
 	}
 	g.applier.reportApplied()
 	if g.lead != nil {
-		g.lead.unapplied = max(0, g.lead.unapplied-j.bytes)
+		g.expectApplied(-min(j.bytes, g.lead.unapplied))
 		g.expectMade(-min(j.noticed, g.lead.toBeMade-g.lead.need.Made))
 		g.lead.stopwatch.job = j
 	}
@@ -272,7 +275,6 @@ func (j *applyJob) finish() {
 		g.checker.takePart(j.comparison)
 	}
 	g.pipeline.finishTurn()
-	g.prover.followJob()
 	g.repairer.checkpointIfAdvanced()
 	g.host.saveLargest()
 }

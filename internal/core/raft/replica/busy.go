@@ -49,7 +49,7 @@ func (g *Group) release() {
 // watchWorkers runs once a tick. A read that hangs stops neither the loop nor its heartbeats, so the peers would
 // never notice it. Nor can the leader hand over in the usual way, which begins by applying all that it has proposed.
 func (h *Host) watchWorkers() {
-	for _, g := range h.sorted {
+	for _, g := range h.rota.Stirred() {
 		if g.busy() && g.lead != nil && g.node != nil && h.now-g.busySince > stuckFor && g.elector.replaceable() {
 			g.replicator.stepDown("it cannot apply its entries")
 		}

@@ -32,8 +32,6 @@ type currency struct {
 	unapplied []commitProof
 	// linkedUntil is limits.StaleAfter past the last time that the replica was current and had no broken link.
 	linkedUntil machine.Instant
-	// readyUntil is how long the replica lets its node be ready, as last worked out.
-	readyUntil int64
 	// keptUp says that its lag counts against the node. See health.go.
 	keptUp bool
 }
@@ -88,17 +86,20 @@ func (h *Host) reviewReadiness() {
 	if h.syncer.busySince != 0 {
 		until = int64(h.syncer.began.Add(limits.StaleAfter))
 	}
-	for _, g := range h.sorted {
-		until = min(until, g.prover.readyUntil)
+	for _, its := range h.readyUntils {
+		until = min(until, its)
 	}
 	h.readyUntil.Store(until)
 }
 
 // noteReadiness must follow any change to what it reads, before the host's next review.
 func (pv *prover) noteReadiness() {
-	pv.readyUntil = math.MaxInt64
+	until := int64(math.MaxInt64)
 	if pv.needed() {
-		pv.readyUntil = min(pv.dependableUntil(), int64(pv.linkedUntil))
+		until = min(pv.dependableUntil(), int64(pv.linkedUntil))
+	}
+	if i := pv.seat.Index(); i >= 0 {
+		pv.host.readyUntils[i] = until
 	}
 }
 
@@ -146,7 +147,7 @@ func (pv *prover) reportsCurrent(voter, other string) bool {
 // BrokenLinks names the nodes that this one is not ready for want of a link to.
 func (h *Host) BrokenLinks() (nodes []string) {
 	now := h.m.Now()
-	for _, g := range h.sorted {
+	for _, g := range h.restless() {
 		if now >= g.prover.linkedUntil && g.prover.needed() && g.prover.dependable() {
 			nodes = union(nodes, g.prover.brokenLinks())
 		}
@@ -205,15 +206,11 @@ func (pv *prover) proveCurrent() {
 	now := pv.host.m.Now()
 	pv.unapplied = append(pv.unapplied, pv.latestCommit(now))
 	pv.useProofs(now)
+	if len(pv.unapplied) > 0 {
+		pv.seat.Stir() // It must not wait a whole rest to use the proof, and its lag counts meanwhile.
+	}
 	if pv.Current(now) && len(pv.brokenLinks()) == 0 {
 		pv.linkedUntil = now.Add(limits.StaleAfter)
-	}
-}
-
-// followJob spares a resting replica the wait for its next turn, once it has applied what a proof was waiting for.
-func (pv *prover) followJob() {
-	if len(pv.unapplied) > 0 && pv.seat.Resting() && pv.unapplied[0].index <= pv.applied.Index {
-		pv.proveCurrent()
 	}
 }
 

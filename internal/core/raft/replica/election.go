@@ -38,7 +38,7 @@ func (el *elector) changeRole(newTerm bool) {
 	if !leads || newTerm {
 		el.replicator.endLeadership()
 	}
-	el.leader = el.host.peers[s.Lead]
+	el.setLeader(el.host.peers[s.Lead])
 	switch {
 	case leads && el.lead == nil:
 		el.replicator.beginLeadership()
@@ -58,7 +58,7 @@ func (el *elector) changeRole(newTerm bool) {
 
 func (el *elector) forgetLeader() {
 	_ = el.node.ForgetLeader()
-	el.leader = nil
+	el.setLeader(nil)
 	el.awaitElection(0)
 	el.pipeline.touch()
 }

@@ -32,9 +32,8 @@ type Group struct {
 	busySince ticks    // zero unless a worker has the state machine. See busy.go.
 	queued    []func() // for when none has
 
-	awake     bool
-	seat      *rota.Seat     // see rest.go
-	described *ReplicaReport // while it rests, or nil
+	awake bool
+	seat  *rota.Seat // see rest.go
 
 	// Each part keeps its own state. It embeds the Group for the fields above, and must name another part to use that
 	// one.

@@ -40,17 +40,25 @@ func (h *Host) reviewFitness(groups []*Group) {
 			h.rota.StirAll() // What hinders one group mostly hinders all.
 		}
 		g.elector.fitness = fitness{handicap: own, lagging: g.applied.Index < g.elector.fitness.commit, commit: g.log.head.Commit}
-		if g.lead != nil && own != (succession.Handicap{}) {
-			g.wake()
+		if own != (succession.Handicap{}) {
+			h.handicapped = true
+			if g.lead != nil {
+				g.wake()
+			}
 		}
 	}
 }
 
 // handicapsFor lists what a peer should know. While all is well that is nothing.
 func (h *Host) handicapsFor(p *peer) (list []*replicapb.Handicap) {
-	for _, g := range h.sorted {
-		if own := g.elector.fitness.handicap; (own != succession.Handicap{} || g.elector.fitness.lagging) &&
-			slices.Contains(g.placement, p.Name) {
+	groups := h.rota.Stirred() // One that lags does not rest.
+	if h.handicapped {
+		groups, h.handicapped = h.sorted, false
+	}
+	for _, g := range groups {
+		own := g.elector.fitness.handicap
+		h.handicapped = h.handicapped || own != succession.Handicap{}
+		if (own != succession.Handicap{} || g.elector.fitness.lagging) && slices.Contains(g.placement, p.Name) {
 			declared := &replicapb.Handicap{
 				Group: uint32(g.id), DiskFull: own.DiskFull, NearlyFull: own.NearlyFull, LinkFaults: own.LinkFaults,
 				Slow: own.Slow, Lagging: g.elector.fitness.lagging,

@@ -29,14 +29,17 @@ func (h *Host) watchHealth() {
 	setBack := now.Sub(h.watchedAt) > time.Second || h.checkpointsBehind()
 	h.watchedAt = now
 
-	sample := health.Sample{Syncing: h.since(h.syncer.busySince)}
-	for _, g := range h.sorted {
+	groups := h.rota.Stirred()
+	if setBack {
+		groups = h.sorted
+	}
+	// One that rests has no lag, as far as it knows.
+	sample := health.Sample{Syncing: h.since(h.syncer.busySince), HasLag: len(groups) < len(h.sorted)}
+	for _, g := range groups {
 		if g.busy() && g.node != nil {
 			sample.Working = max(sample.Working, h.since(g.busySince))
 		}
-		if g.seat.Resting() && len(g.prover.unapplied) == 0 && !setBack {
-			sample.HasLag = true // It has none, as far as it knows.
-		} else if lag, counts := g.prover.lag(now, setBack); counts {
+		if lag, counts := g.prover.lag(now, setBack); counts {
 			if lag > 0 {
 				g.stir()
 			}

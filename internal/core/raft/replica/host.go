@@ -120,7 +120,8 @@ type Host struct {
 	groups        map[GroupID]*Group
 	sorted        []*Group // replaced, never changed, so that it can be ranged over while groups come and go
 	rota          *rota.Rota[*Group]
-	stirredAt     ticks    // when a group last was
+	readyUntils   []int64  // how long each of sorted lets the node be ready
+	handicapped   bool     // some group may have a handicap
 	damageMet     uint64   // the store's count, at the last tick
 	touched       []*Group // for the next turn
 	awake         []*Group // for the next tick
@@ -161,6 +162,7 @@ type Host struct {
 	pressure      atomic.Pointer[Pressure]
 	proposedBytes atomic.Int64 // since the node started
 	toBeMade      int64        // the sum of its leaderships'
+	inFlight      int64        // the same of their unapplied bytes
 	// reservedRoom is what ReserveRoom was last given.
 	reservedRoom atomic.Int64
 	// receivedBytes counts the chunks of snapshots that have been written, and the writes of SetAsideIfRoom.
@@ -264,26 +266,23 @@ type ReplicaReport struct {
 }
 
 // Replicas describes this node's replicas, in order of ID.
-func (h *Host) Replicas() []ReplicaReport {
-	reports, now := make([]ReplicaReport, 0, len(h.sorted)), h.m.Now()
-	for _, g := range h.sorted {
+func (h *Host) Replicas() []ReplicaReport { return describeAll(h.sorted) }
+
+// RestlessReplicas is Replicas, less most of those that rest, which it only counts. A resting replica is sound and
+// current, and is described at least once in limits.Rest.
+func (h *Host) RestlessReplicas() (_ []ReplicaReport, resting int) {
+	groups := h.restless()
+	return describeAll(groups), len(h.sorted) - len(groups)
+}
+
+func describeAll(groups []*Group) []ReplicaReport {
+	reports := make([]ReplicaReport, 0, len(groups))
+	for _, g := range groups {
 		if !g.eraser.erasing {
-			reports = append(reports, g.lastDescription(now))
+			reports = append(reports, g.describe())
 		}
 	}
 	return reports
-}
-
-// lastDescription describes a resting replica only once between its turns.
-func (g *Group) lastDescription(now machine.Instant) ReplicaReport {
-	if !g.seat.Resting() || !g.Current(now) {
-		g.described = nil
-		return g.describe()
-	}
-	if g.described == nil {
-		g.described = new(g.describe())
-	}
-	return *g.described
 }
 
 // Replica describes one of them.
@@ -372,10 +371,10 @@ func (h *Host) tick() {
 		h.retrySaves()
 		h.tendKeptFiles()
 		h.purgeOldLog()
-		for _, g := range h.sorted {
-			g.memberKeeper.meetPeers()
-			g.purger.tendPurge()
-		}
+	}
+	for _, g := range h.groupsOfTheSecond() {
+		g.memberKeeper.meetPeers()
+		g.purger.tendPurge()
 	}
 	h.tendPeers(groups)
 
@@ -393,12 +392,17 @@ func (h *Host) add(g *Group) {
 	h.groups[g.id] = g
 	g.seat = h.rota.Add(uint32(g.id), g)
 	h.sorted = h.rota.All()
+	h.readyUntils = slices.Insert(h.readyUntils, g.seat.Index(), 0)
 }
 
 func (h *Host) remove(g *Group) {
 	g.checker.endScan()
 	delete(h.groups, g.id)
 	h.leftAt[g.id] = h.logs.LastSegment()
+	if i := g.seat.Index(); i >= 0 {
+		h.readyUntils = slices.Delete(h.readyUntils, i, i+1)
+	}
+	h.forgetRollAnswers()
 	h.rota.Remove(g.seat)
 	h.sorted = h.rota.All()
 }

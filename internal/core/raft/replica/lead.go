@@ -104,6 +104,7 @@ func (rep *replicator) endLeadership() {
 		rep.checker.failComparisons()
 		rep.snapshotter.endOutgoing()
 		rep.expectMade(-rep.lead.toBeMade)
+		rep.expectApplied(-rep.lead.unapplied)
 		rep.lead, rep.readBacks = nil, nil
 	}
 }

@@ -52,3 +52,9 @@ func (g *Group) expectMade(bytes int) {
 	g.lead.toBeMade += bytes
 	g.host.toBeMade += int64(bytes)
 }
+
+// expectApplied does the same for the bytes of those proposals.
+func (g *Group) expectApplied(bytes int) {
+	g.lead.unapplied += bytes
+	g.host.inFlight += int64(bytes)
+}

@@ -26,7 +26,9 @@ type peer struct {
 	metMajorityAt machine.Instant
 
 	roll *roll // its latest answer to a roll call, or nil
-	path health.Path
+	// rollAnswer is this node's answer to the peer's roll calls, or nil if that must be worked out again.
+	rollAnswer *replicapb.RollAnswer
+	path       health.Path
 	// transferFailed says that it has left a snapshot unanswered or refused it, since it last took a chunk.
 	transferFailed bool
 

@@ -84,7 +84,7 @@ func (g *Group) gather(need Need, parts ...[]byte) error {
 	for _, part := range parts {
 		l.proposals = append(l.proposals, part...)
 	}
-	l.unapplied += len(l.proposals) - before
+	g.expectApplied(len(l.proposals) - before)
 	l.need = l.need.plus(need)
 	g.expectMade(need.Made)
 	g.wake()

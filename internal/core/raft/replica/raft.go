@@ -63,7 +63,7 @@ func (g *Group) startRaft() {
 func (g *Group) stopRaft() {
 	g.replicator.endLeadership()
 	g.node = nil
-	g.leader = nil
+	g.setLeader(nil)
 	g.applier.committed = nil
 }
 

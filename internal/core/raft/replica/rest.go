@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"tidewell.dev/homeport/internal/core/raft/replica/peers"
+	"tidewell.dev/homeport/internal/core/rota"
 	"tidewell.dev/homeport/internal/limits"
 	"tidewell.dev/homeport/internal/release"
 )
@@ -24,15 +25,24 @@ const (
 )
 
 // stir keeps a replica from resting for a while.
-func (g *Group) stir() {
-	g.seat.Unsettle(restBeats)
-	g.host.stirredAt = g.host.now
+func (g *Group) stir() { g.seat.Unsettle(restBeats) }
+
+// restless returns the groups that are due. After a pause that includes those whose proofs have run out unnoticed.
+func (h *Host) restless() []*Group {
+	now := int64(h.m.Now())
+	for i, until := range h.readyUntils {
+		if until <= now {
+			h.sorted[i].seat.Stir()
+		}
+	}
+	return h.rota.Due()
 }
 
-// AtRest reports whether every shard's replica rests, and nothing has lately happened to the directory's.
-func (h *Host) AtRest() bool {
-	isShard := func(g *Group) bool { return g.id != DirectoryGroup }
-	return h.rota.Rests() && h.now-h.stirredAt > second && !slices.ContainsFunc(h.rota.Stirred(), isShard)
+// groupsOfTheSecond returns those whose turn it is for what each does once a second. Many are spread over its ticks.
+func (h *Host) groupsOfTheSecond() []*Group {
+	part := max(rota.Few, len(h.sorted)/int(second)+1)
+	from := min(int(h.now%second)*part, len(h.sorted))
+	return h.sorted[from:min(from+part, len(h.sorted))]
 }
 
 // groupsForTick returns those that are to be looked over now. A beat of the rota is a round of heartbeats.
@@ -51,7 +61,6 @@ func (h *Host) groupsForTick() []*Group {
 // reviewRest follows each round of heartbeats.
 func (h *Host) reviewRest(groups []*Group) {
 	for _, g := range groups {
-		g.described = nil
 		if h.rota.Rests() && !g.atEase() {
 			g.seat.Stir()
 		}
@@ -62,7 +71,8 @@ func (h *Host) reviewRest(groups []*Group) {
 func (g *Group) atEase() bool {
 	ck, repair := &g.checker, &g.repairer.repair
 	serves := g.id != DirectoryGroup && g.node != nil && g.status.Ready && (g.leader != nil || g.status.Leading) &&
-		!g.verifier.unplaced() && g.Current(g.host.m.Now().Add(leastCurrentAtRest)) && !g.elector.fitness.lagging
+		!g.verifier.unplaced() && g.Current(g.host.m.Now().Add(leastCurrentAtRest)) && !g.elector.fitness.lagging &&
+		!g.busy()
 	mends := repair.busy || repair.damaged > 0 || g.repairer.mayNeedItsLog() || len(g.log.head.Kept) > 0 || g.rescues()
 	compares := ck.wantsComparison() || ck.needed || ck.unsureAt != 0 || ck.compared.GetScanning() ||
 		g.lead != nil && (g.lead.comparisons.running || len(g.lead.comparisons.later) > 0)

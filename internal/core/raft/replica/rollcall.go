@@ -7,6 +7,7 @@ import (
 	"tidewell.dev/homeport/internal/core/raft/replica/peers"
 	"tidewell.dev/homeport/internal/core/raft/replica/replicapb"
 	"tidewell.dev/homeport/internal/machine"
+	"tidewell.dev/homeport/internal/selfcheck"
 )
 
 // A leader cannot know that it still leads: it may have been paused, or cut off just as it invited a
@@ -51,16 +52,46 @@ func (p *peer) callRoll() {
 }
 
 func (h *Host) answerRoll(from machine.Sender, _ *replicapb.RollCall, answer func(*replicapb.RollAnswer)) {
-	if p := h.peers[raftID(from.Name)]; p != nil && p.BootID() == from.BootID {
-		p.NoteMessage()
+	p := h.peers[raftID(from.Name)]
+	if p == nil || p.BootID() != from.BootID {
+		answer(&replicapb.RollAnswer{})
+		return
 	}
+	p.NoteMessage()
+	if p.rollAnswer == nil {
+		p.rollAnswer = p.listFollowed()
+	} else if selfcheck.On() && !sameAnswer(p.rollAnswer, p.listFollowed()) {
+		panic("an invariant is violated: a group's leader or term has changed, and the answer to a roll call has not")
+	}
+	answer(p.rollAnswer)
+}
+
+// listFollowed lists the groups in which this node follows the peer.
+func (p *peer) listFollowed() *replicapb.RollAnswer {
 	a := &replicapb.RollAnswer{}
-	for _, g := range h.sorted {
-		if l := g.leader; l != nil && l.Name == from.Name && l.BootID() == from.BootID {
-			a.Groups, a.Terms = append(a.Groups, uint32(g.id)), append(a.Terms, g.term())
+	for _, g := range p.host.sorted {
+		if g.leader == p {
+			a.Groups = append(a.Groups, uint32(g.id))
+			a.Terms = append(a.Terms, g.term())
 		}
 	}
-	answer(a)
+	return a
+}
+
+// forgetRollAnswers must follow any change of a group's leader or term.
+func (h *Host) forgetRollAnswers() {
+	for _, p := range h.peerList {
+		p.rollAnswer = nil
+	}
+}
+
+func (g *Group) setLeader(p *peer) {
+	g.leader = p
+	g.host.forgetRollAnswers()
+}
+
+func sameAnswer(a, b *replicapb.RollAnswer) bool {
+	return slices.Equal(a.Groups, b.Groups) && slices.Equal(a.Terms, b.Terms)
 }
 
 // roll is a peer's answer to one or more roll calls.
@@ -87,7 +118,7 @@ func (r *roll) lists(g *Group) bool {
 // answeredRoll need not visit the resting groups if the answer is the same as the last, since they point to that.
 func (p *peer) answeredRoll(a *replicapb.RollAnswer, asked machine.Instant) {
 	groups := p.host.rota.Due()
-	if p.roll == nil || !slices.Equal(a.Groups, p.roll.Groups) || !slices.Equal(a.Terms, p.roll.Terms) {
+	if p.roll == nil || !sameAnswer(a, p.roll.RollAnswer) {
 		p.roll = &roll{RollAnswer: a}
 		groups = p.host.sorted
 	}
@@ -134,17 +165,55 @@ func (rep *replicator) deserted() bool {
 
 // LedAt returns the latest instant at which this replica is known to have had no successor. It returns
 // zero if the replica does not lead, or if no roll call has shown that it does.
-func (g *Group) LedAt() machine.Instant {
+func (g *Group) LedAt() machine.Instant { return g.Mandate().LedAt(g.host.m.Now()) }
+
+// Mandate is the answers to roll calls that show a replica to lead. It may be kept: its date moves for as long as
+// those answers are repeated, and is always true. Groups with the same voters mostly have equal ones.
+type Mandate struct {
+	voters int
+	votes  bool     // the leader is one of them
+	rolls  [4]*roll // of the others. A group never has more, and any further one would count as silent.
+}
+
+// Mandate returns the zero one if the replica does not lead.
+func (g *Group) Mandate() (m Mandate) {
 	if g.lead == nil || !g.status.Leading {
-		return 0
+		return m
 	}
-	instants := make([]machine.Instant, 0, 4)
+	others := m.rolls[:0]
 	for _, node := range g.membership().GetVoters() {
+		m.voters++
 		if node == g.host.name {
-			instants = append(instants, g.host.m.Now())
-		} else {
-			instants = append(instants, g.replicator.follower(node).followed.askedAt())
+			m.votes = true
+		} else if len(others) < len(m.rolls) {
+			others = append(others, g.replicator.follower(node).followed)
 		}
 	}
+	return m
+}
+
+// LedAt is the Group's.
+func (m Mandate) LedAt(now machine.Instant) machine.Instant {
+	if m.voters == 0 {
+		return 0
+	}
+	instants := make([]machine.Instant, 0, len(m.rolls)+1)
+	if m.votes {
+		instants = append(instants, now)
+	}
+	for i := 0; len(instants) < m.voters; i++ {
+		var r *roll
+		if i < len(m.rolls) {
+			r = m.rolls[i]
+		}
+		instants = append(instants, r.askedAt())
+	}
 	return reachedByMost(instants)
+}
+
+// endRolls stops the dates of all mandates, since a majority of a group's former voters proves nothing of later times.
+func (h *Host) endRolls() {
+	for _, p := range h.peerList {
+		p.roll = nil
+	}
 }

@@ -157,11 +157,7 @@ func (p *peer) hearRoom(heartbeat *replicapb.NodeHeartbeat) {
 	p.room = peerRoom{
 		Room{told.GetWrites(), told.GetDeletes(), told.GetInbox()}, p.host.proposedBytes.Load(), told.GetExhausted(),
 	}
-	for _, g := range p.host.sorted {
-		if g.lead != nil {
-			p.room.counted -= int64(g.lead.unapplied)
-		}
-	}
+	p.room.counted -= p.host.inFlight
 }
 
 // roomLeft is the peer's room once it also has all that this node has proposed. Between two heartbeats that can be more

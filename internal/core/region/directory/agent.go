@@ -1,6 +1,7 @@
 package directory
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -35,7 +36,8 @@ type agent struct {
 	beating   cooldown
 	meter     workMeter
 	holdings  *directorypb.Holdings
-	confirmed uint64 // the revision of holdings that the controller has
+	fellows   []string // the voters of the groups in holdings
+	confirmed uint64   // the revision of holdings that the controller has
 
 	obeyed    uint64 // the edition last placed
 	reminding cooldown
@@ -67,8 +69,7 @@ func (a *agent) tick() {
 		a.seek(now)
 		return
 	}
-	due := now >= a.beating.next
-	if (due || !a.host.AtRest()) && a.takeStock() || due {
+	if a.takeStock() || now >= a.beating.next {
 		a.report(nil)
 	}
 	if a.near.edition != 0 && findMember(a.near.clusterMap, a.name) == nil && a.reminding.due(now, time.Minute) {
@@ -190,24 +191,18 @@ func (a *agent) place() {
 
 // takeStock brings the holdings up to date, and reports whether they changed.
 func (a *agent) takeStock() bool {
-	replicas := a.host.Replicas()
-	var missed, checked []string
-	for _, c := range replicas {
-		for _, name := range without(c.Voters, checked) {
-			checked = append(checked, name)
-			if name != a.name && !a.host.Up(name) {
-				missed = append(missed, name)
-			}
-		}
-	}
-	old, recorded := a.holdings, uint32(a.host.Level())
-	if old != nil && recorded == old.RecordedLevel && a.Disk() == old.Disk && slices.Equal(missed, old.Missed) && slices.EqualFunc(replicas, old.Replicas, a.sameReplica) {
+	if a.holdings != nil && a.holdingsStand() {
 		return false
+	}
+	replicas := a.host.Replicas()
+	a.fellows = nil
+	for _, c := range replicas {
+		a.fellows = append(a.fellows, without(c.Voters, a.fellows)...)
 	}
 	self := a.config
 	a.holdings = &directorypb.Holdings{
-		Revision: old.GetRevision() + 1, Zone: self.Zone, Grpc: self.GRPC, Http: self.HTTP, Missed: missed,
-		Version: self.Version, NewestLevel: uint32(self.NewestLevel), RecordedLevel: recorded, Disk: a.Disk(),
+		Revision: a.holdings.GetRevision() + 1, Zone: self.Zone, Grpc: self.GRPC, Http: self.HTTP, Missed: a.missed(),
+		Version: self.Version, NewestLevel: uint32(self.NewestLevel), RecordedLevel: uint32(a.host.Level()), Disk: a.Disk(),
 	}
 	for _, c := range replicas {
 		a.holdings.Replicas = append(a.holdings.Replicas, &directorypb.Replica{
@@ -218,8 +213,26 @@ func (a *agent) takeStock() bool {
 	return true
 }
 
+// holdingsStand looks at a resting replica only in its turn.
+func (a *agent) holdingsStand() bool {
+	told := a.holdings
+	replicas, resting := a.host.RestlessReplicas()
+	return uint32(a.host.Level()) == told.RecordedLevel && a.Disk() == told.Disk && slices.Equal(a.missed(), told.Missed) &&
+		len(replicas)+resting == len(told.Replicas) && !slices.ContainsFunc(replicas, a.isNews)
+}
+
+// missed returns the fellow voters that this node does not hear.
+func (a *agent) missed() []string { return slices.DeleteFunc(slices.Clone(a.fellows), a.host.Up) }
+
+func (a *agent) isNews(r replica.ReplicaReport) bool {
+	i, found := slices.BinarySearchFunc(a.holdings.Replicas, uint32(r.ID), func(told *directorypb.Replica, id uint32) int {
+		return cmp.Compare(told.Group, id)
+	})
+	return !found || !a.sameReplica(r, a.holdings.Replicas[i])
+}
+
 func (a *agent) sameReplica(r replica.ReplicaReport, told *directorypb.Replica) bool {
-	return uint32(r.ID) == told.Group && (r.Status.Ready && !r.Behind) == told.Ready && r.Status.Leading == told.Leading &&
+	return (r.Status.Ready && !r.Behind) == told.Ready && r.Status.Leading == told.Leading &&
 		r.Settled == told.Settled && r.Status.RaftTerm == told.RaftTerm && slices.Equal(r.Voters, told.Voters) &&
 		!resized(told.Bytes, a.host.StoredBytes(r.ID))
 }
