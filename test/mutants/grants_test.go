@@ -69,7 +69,7 @@ var grantMutants = []mutant{
 	},
 	{
 		"grants: trust a shard that ran under a retired directory",
-		[]edit{{"region/lease/grant.go", " && !a.GetMayBeRetired()", ""}},
+		[]edit{{"region/lease/renewal.go", " && !a.GetMayBeRetired()", ""}},
 		catcher{"test/stories/copies", "TestTwoFormerMachinesThatHearTheWitnessLateListALoss"},
 	},
 	{

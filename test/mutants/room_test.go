@@ -10,7 +10,7 @@ func init() {
 		oneEdit("room: reserve nothing for a rejoin",
 			"shard/mirror/account.go", "ReserveRoom(a.reserved - lent)", "ReserveRoom(0)", rejoinFits),
 		oneEdit("room: reserve nothing for what a ledger adds to a backlog",
-			"shard/mirror/account.go", "a.reserved += max(k.counts.unfiled.Growth, 0)", "", rejoinFits),
+			"shard/mirror/account.go", "a.reserved += max(counts.unfiled.Growth, 0)", "", rejoinFits),
 		oneEdit("room: forget the backlog at a start",
 			"shard/applied.go", "s.backlog.load(s.state)", "",
 			roomStory("TestRestartedNodesStillKeepTheRoomForARejoin")),

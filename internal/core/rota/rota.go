@@ -11,7 +11,6 @@
 package rota
 
 import (
-	"cmp"
 	"math"
 	"slices"
 )
@@ -24,7 +23,8 @@ type Rota[T any] struct {
 	period int64 // beats
 	few    int
 
-	all   []T // replaced, never changed
+	all   []T      // replaced, never changed
+	ids   []uint32 // the same
 	seats []*Seat
 	added int64
 
@@ -51,7 +51,6 @@ type due struct {
 // Seat is one member's place in a Rota.
 type Seat struct {
 	clock *clock
-	id    uint32
 	index int // -1 once the member is removed
 }
 
@@ -66,8 +65,9 @@ func New[T any](period int, always bool) *Rota[T] {
 
 // Add gives a member a seat, and stirs it.
 func (r *Rota[T]) Add(id uint32, member T) *Seat {
-	i, _ := r.find(id)
-	seat := &Seat{clock: &r.clock, id: id}
+	i, _ := slices.BinarySearch(r.ids, id)
+	seat := &Seat{clock: &r.clock}
+	r.ids = slices.Insert(slices.Clone(r.ids), i, id)
 	r.all = slices.Insert(slices.Clone(r.all), i, member)
 	r.seats = slices.Insert(r.seats, i, seat)
 	r.dues = slices.Insert(r.dues, i, due{until: r.beat + r.period, turn: r.added % r.period})
@@ -83,6 +83,7 @@ func (r *Rota[T]) Remove(seat *Seat) {
 		return
 	}
 	seat.index = -1
+	r.ids = slices.Delete(slices.Clone(r.ids), i, i+1)
 	r.all = slices.Delete(slices.Clone(r.all), i, i+1)
 	r.seats = slices.Delete(r.seats, i, i+1)
 	r.dues = slices.Delete(r.dues, i, i+1)
@@ -93,10 +94,6 @@ func (r *Rota[T]) renumber(from int) {
 	for i := from; i < len(r.seats); i++ {
 		r.seats[i].index = i
 	}
-}
-
-func (r *Rota[T]) find(id uint32) (int, bool) {
-	return slices.BinarySearchFunc(r.seats, id, func(s *Seat, id uint32) int { return cmp.Compare(s.id, id) })
 }
 
 // Beat begins the next beat. Unless mayRest is set, every member is stirred for that.
@@ -111,19 +108,30 @@ func (r *Rota[T]) Rests() bool { return r.rests }
 // All returns every member. Like the lists below it can be ranged over while members come and go, and must not be changed.
 func (r *Rota[T]) All() []T { return r.all }
 
+// IDs returns theirs.
+func (r *Rota[T]) IDs() []uint32 { return r.ids }
+
 // Stirred returns the members that do not rest.
-func (r *Rota[T]) Stirred() []T { return r.list(false) }
+func (r *Rota[T]) Stirred() []T { return r.list(func(int) bool { return false }) }
 
 // Due returns those, and the resting members whose turn it is.
-func (r *Rota[T]) Due() []T { return r.list(true) }
+func (r *Rota[T]) Due() []T {
+	turn := r.beat % r.period
+	return r.list(func(i int) bool { return r.dues[i].turn == turn })
+}
 
-func (r *Rota[T]) list(withTurns bool) (members []T) {
+// StirredOrIn returns the stirred ones, and one of so many equal parts of all.
+func (r *Rota[T]) StirredOrIn(part, parts int) []T {
+	from, to := len(r.all)*part/parts, len(r.all)*(part+1)/parts
+	return r.list(func(i int) bool { return from <= i && i < to })
+}
+
+func (r *Rota[T]) list(also func(i int) bool) (members []T) {
 	if r.allStirred() {
 		return r.all
 	}
-	turn := r.beat % r.period
-	for i, d := range r.dues {
-		if d.until >= r.beat || withTurns && d.turn == turn {
+	for i := range r.dues {
+		if r.dues[i].until >= r.beat || also(i) {
 			members = append(members, r.all[i])
 		}
 	}

@@ -1,17 +1,20 @@
 package mirroring
 
 import (
+	"bytes"
 	"fmt"
 	"testing"
 	"time"
 
 	"tidewell.dev/homeport/internal/core"
 	"tidewell.dev/homeport/internal/core/raft/replica/replicapb"
+	"tidewell.dev/homeport/internal/core/region/lease/leasepb"
 	"tidewell.dev/homeport/internal/core/rota"
 	"tidewell.dev/homeport/internal/core/shard"
 	"tidewell.dev/homeport/internal/core/shard/mirror/mirrorpb"
 	"tidewell.dev/homeport/internal/limits"
 	"tidewell.dev/homeport/internal/machine"
+	pb "tidewell.dev/homeport/proto/homeportv1"
 	. "tidewell.dev/homeport/test/stories"
 )
 
@@ -141,4 +144,73 @@ func TestNoShardRestsBeforeTheUpgrade(t *testing.T) {
 	if _, listed := beatsSent(c, time.Second); listed == 0 {
 		t.Error("no shard rests after the upgrade")
 	}
+}
+
+// With most of its shards summed up, the status says what it does when it lists them all.
+func TestABriefStatusHasTheSumsOfAFullOne(t *testing.T) {
+	c := restingCluster(t)
+	for i := range 30 {
+		c.Create(fmt.Sprint("tenant-", i), []pb.Region{East, West, West}[i%3])
+	}
+	c.Converge()
+	c.Run(3 * time.Second)
+	compare := func(n *Node) {
+		var got [2]string
+		for i, full := range []bool{false, true} {
+			s := c.DoAt(n, &pb.Request{Body: &pb.Request_Status{Status: &pb.StatusRequest{Shards: full}}}).GetStatus()
+			got[i] = fmt.Sprint(s.State, s.Tenants, s.TenantsOwned, s.ShardsSilent, s.StrandedComplete, s.Link.LagUnknown)
+		}
+		Equal(c, "the brief status", got[0], got[1])
+	}
+	leader, others := c.LeaderOf(East, "acme")
+	largest := 0
+	c.Sent = func(_ machine.Sender, _ machine.Peer, topic machine.Topic, body []byte) {
+		if topic == machine.TopicCall {
+			largest = max(largest, len(body))
+		}
+	}
+	c.DoAt(others[0], &pb.Request{Body: &pb.Request_Status{Status: &pb.StatusRequest{}}})
+	if largest > 20*c.Config.Shards {
+		t.Errorf("a node's report took %d bytes", largest)
+	}
+	compare(others[0])
+	// The leader's report is lost, and its followers rest.
+	c.DropFrom(East, func(topic machine.Topic, body []byte) bool {
+		return topic == machine.TopicCall && bytes.Contains(body, []byte(leader.Name))
+	})
+	compare(others[0])
+}
+
+// West's leader goes on hearing heartbeats, but they no longer list East's streams, which have lost their followers.
+func TestRestingShardsLagGrowsOnceTheirLeaderIsAlone(t *testing.T) {
+	c := restingCluster(t)
+	leader, _ := c.LeaderOf(East, "acme")
+	c.Blocked = func(from, to machine.Peer) bool {
+		self := leader.Machine.Self().Peer
+		return from.Site == machine.East && from != self && to.Site != machine.East || from.Site == to.Site && (from == self) != (to == self)
+	}
+	began := c.Now()
+	for range 20 {
+		c.Run(100 * time.Millisecond)
+		if since, lag := c.Now()-began, c.Status(West).Link.LagSeconds; lag < since.Seconds() {
+			t.Fatalf("East's leader has been alone for %v, and West reports a lag of %.2f s", since, lag)
+		}
+	}
+}
+
+func TestRestingShardsGrantsAreRenewedTogether(t *testing.T) {
+	c := restingCluster(t)
+	renewals, named := 0, 0
+	c.Sent = func(_ machine.Sender, _ machine.Peer, topic machine.Topic, body []byte) {
+		var e leasepb.Envelope
+		if topic == machine.TopicLease && e.UnmarshalVT(body) == nil && e.GetShare().GetGrants() != nil {
+			renewals++
+			named += len(e.GetShare().Grants.Shards)
+		}
+	}
+	c.Run(10 * time.Second)
+	if renewals == 0 || named > 0 {
+		t.Errorf("%d answers named %d shards", renewals, named)
+	}
+	c.Must(East, Put("acme", "a", "2", ""))
 }

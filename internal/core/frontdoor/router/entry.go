@@ -118,11 +118,11 @@ func (r *Router) route(actor string, request *pb.Request, reply func(*pb.Respons
 func (r *Router) serveNear(from machine.Sender, q *routerpb.Question, answer func(*routerpb.Answer)) {
 	switch {
 	case q.GetSurvey().GetRegion():
-		r.status.SurveyFor(answer)
+		r.status.SurveyFor(q.GetSurvey(), answer)
 	case q.GetSurvey().GetOnlyRescuing():
 		answer(r.status.ReportRescuing())
 	case q.GetSurvey() != nil:
-		answer(r.status.Report())
+		r.status.Report(q.GetSurvey(), answer)
 	case q.GetReplaced() != "":
 		answer(&routerpb.Answer{Replaced: r.local.hasReplaced(q.Group, q.GetReplaced())})
 	case q.GetDeletion() != nil:

@@ -48,7 +48,7 @@ func (r *Region) askIfRescuing(tenant string, done func(rescuing bool)) {
 	if tenant != "" {
 		r.rescuing(r.shardOf(tenant), done)
 	} else {
-		r.survey(func(s *survey) { done(len(s.rescuing)+len(s.keeping) > 0) })
+		r.survey(true, func(s *survey) { done(len(s.rescuing)+len(s.keeping) > 0) })
 	}
 }
 

@@ -14,7 +14,7 @@ import (
 
 // Status turns a survey into the region's status and alarms.
 func (r *Region) Status(q *pb.StatusRequest, reply func(*pb.Response)) {
-	r.steadySurvey(func(s *survey) {
+	r.steadySurvey(!q.Shards, func(s *survey) {
 		standing := r.Lease.Standing()
 		status := &pb.StatusResponse{
 			Region: r.region, Term: standing.Term, Deposed: standing.Deposed, Witness: standing.Witness,
@@ -24,13 +24,13 @@ func (r *Region) Status(q *pb.StatusRequest, reply func(*pb.Response)) {
 		status.NodesUnused = r.Directory.Near().Unused()
 		status.Versions = r.Directory.Versions()
 		states, awaitsOther := map[string]int{}, standing.Waiting
-		for _, report := range s.shards {
-			if report != nil && slices.Contains(s.rescuing, report.Shard) {
+		for id, report := range s.shards {
+			if report != nil && slices.Contains(s.rescuing, uint32(id)) {
 				// The leader cannot know that another replica has more for the ledger. Other callers share the survey.
 				report = report.CloneVT()
 				report.Settled, report.StrandedComplete = false, false
 			}
-			if report != nil && slices.Contains(s.keeping, report.Shard) {
+			if report != nil && slices.Contains(s.keeping, uint32(id)) {
 				report = report.CloneVT()
 				report.StrandedComplete = false
 			}

@@ -78,6 +78,9 @@ type Region struct {
 
 	running bool            // a survey is under way
 	next    []func(*survey) // the callers that wait for the next survey
+	// nextInFull says that one of them needs every shard's own report.
+	nextInFull  bool
+	inFullUntil machine.Instant
 }
 
 // New returns a Region. Start completes it.

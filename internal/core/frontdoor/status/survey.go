@@ -10,13 +10,17 @@ import (
 	"tidewell.dev/homeport/internal/core/frontdoor/router/routerpb"
 	"tidewell.dev/homeport/internal/core/raft/replica"
 	"tidewell.dev/homeport/internal/core/region/directory"
+	"tidewell.dev/homeport/internal/core/shard"
 	"tidewell.dev/homeport/internal/core/storage/engine"
 	"tidewell.dev/homeport/internal/machine"
+	"tidewell.dev/homeport/internal/release"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
 const (
 	surveyWait = 400 * time.Millisecond
+	// inFullFor is how long surveys are made in full after a brief one has left a doubt, so that each is made only once.
+	inFullFor = 2 * time.Second
 	// meshNodes is the largest region in which any node may ask all the others. In a larger one that
 	// would soon connect every pair, so one node surveys for all.
 	meshNodes = 16
@@ -34,6 +38,11 @@ type survey struct {
 	rescuing       []uint32 // see routerpb.Answer
 	keeping        []uint32 // the same
 	leaseTerm      uint64   // the same
+
+	// A brief one has these too. listed is shards as it was without the summaries. See summary.go.
+	summaries []*routerpb.Summary
+	listed    []*pb.ShardStatus
+	abridged  bool
 }
 
 // askAll puts a question to every node, or to those that are not known to be down.
@@ -112,22 +121,31 @@ func (r *Region) ReportRescuing() *routerpb.Answer {
 }
 
 // Report is what this node says of itself in a survey.
-func (r *Region) Report() *routerpb.Answer {
-	a := r.ReportRescuing()
+func (r *Region) Report(q *routerpb.Survey, answer func(*routerpb.Answer)) {
+	a := &routerpb.Answer{}
+	var replicas []*shard.Shard
+	var summary *routerpb.Summary
+	if q.Brief && r.Mirror.Rests() {
+		summary = &routerpb.Summary{}
+		replicas, a.Abridged = r.Mirror.LedOrRestless()
+	} else {
+		replicas = slices.Collect(r.Router.Replicas)
+	}
+	r.reportShards(a, replicas, summary, func() {
+		r.reportNode(a)
+		answer(a)
+	})
+}
+
+func (r *Region) reportNode(a *routerpb.Answer) {
+	rescuing := r.ReportRescuing()
+	a.Rescuing, a.Keeping = rescuing.Rescuing, rescuing.Keeping
 	a.Alarms = append(r.Mirror.Alarms(), r.Directory.Alarms()...)
 	a.Waits = r.waits()
 	a.BootIds = []uint64{r.m.Self().BootID}
 	standing := r.Lease.Standing()
 	if r.Lease.Holds(standing.Term) {
 		a.LeaseTerm = standing.Term
-	}
-	for s := range r.Router.Replicas {
-		if s.Status().Ready {
-			report := r.Mirror.Report(s)
-			report.StrandedComplete = report.StrandedComplete && r.Fence.LeaseCovers(s, standing) // or else it may have missed a takeover
-			report.Writable = s.Status().Leading && s.ShardState().Writable() && !report.Stalled && r.Fence.Admits(s, standing)
-			a.Shards = append(a.Shards, report)
-		}
 	}
 	replicas, _ := r.host.RestlessReplicas()
 	for _, c := range replicas {
@@ -166,7 +184,6 @@ func (r *Region) Report() *routerpb.Answer {
 	if r.host.Pressure().DiskFull {
 		a.Alarms = append(a.Alarms, alarm.DiskFull.Sayf("the disk of %s is nearly full, and writes other than deletes are refused", r.m.Self().Name))
 	}
-	return a
 }
 
 // wideDamage is so many values, which one round of repair cannot mend.
@@ -213,20 +230,22 @@ func (r *Region) damageAlarms(c replica.ReplicaReport) (alarms []string) {
 }
 
 // survey asks the region's surveyor, if it has one that answers, and otherwise every node.
-func (r *Region) survey(done func(*survey)) {
+func (r *Region) survey(brief bool, done func(*survey)) {
+	brief = brief && r.Directory.Level() >= release.Rolling
 	surveyor, ok := r.surveyor()
 	if !ok {
-		r.surveyHere(done)
+		r.surveyHere(brief, done)
 		return
 	}
-	q := &routerpb.Question{Body: &routerpb.Question_Survey{Survey: &routerpb.Survey{Region: true}}}
+	q := &routerpb.Question{Body: &routerpb.Question_Survey{Survey: &routerpb.Survey{Region: true, Brief: brief}}}
 	// It may have to finish one survey before it begins this one.
 	r.Router.AskNode(surveyor, q, r.m.Now().Add(surveyWait*5/2), func(a *routerpb.Answer) {
 		if a == nil {
-			r.surveyHere(done)
+			r.surveyHere(brief, done)
 			return
 		}
-		done(r.sum(a))
+		s, _ := r.sum(a) // The surveyor has seen to it that there is no doubt.
+		done(s)
 	})
 }
 
@@ -243,12 +262,12 @@ func (r *Region) surveyor() (machine.Peer, bool) {
 }
 
 // SurveyFor answers for the region as if it were one node.
-func (r *Region) SurveyFor(answer func(*routerpb.Answer)) {
-	r.surveyHere(func(s *survey) {
-		shards := slices.DeleteFunc(slices.Clone(s.shards), func(report *pb.ShardStatus) bool { return report == nil })
+func (r *Region) SurveyFor(q *routerpb.Survey, answer func(*routerpb.Answer)) {
+	r.surveyHere(q.Brief, func(s *survey) {
+		shards := slices.DeleteFunc(slices.Clone(s.listed), func(report *pb.ShardStatus) bool { return report == nil })
 		answer(&routerpb.Answer{
 			Shards: shards, Traffic: s.traffic, Alarms: s.alarms, ReplicasBehind: s.replicasBehind, Rescuing: s.rescuing, LeaseTerm: s.leaseTerm,
-			Keeping: s.keeping,
+			Keeping: s.keeping, Summaries: s.summaries,
 			Waits:   s.waits,
 			BootIds: s.bootIDs,
 		})
@@ -257,12 +276,12 @@ func (r *Region) SurveyFor(answer func(*routerpb.Answer)) {
 
 // CatchingUp reports whether any shard of the region is catching up.
 func (r *Region) CatchingUp(done func(bool)) {
-	r.survey(func(s *survey) { done(slices.ContainsFunc(s.shards, (*pb.ShardStatus).GetCatchingUp)) })
+	r.survey(true, func(s *survey) { done(slices.ContainsFunc(s.shards, (*pb.ShardStatus).GetCatchingUp)) })
 }
 
 // Leaders gives the report of each shard's leader, and nil for a shard that has none.
 func (r *Region) Leaders(done func([]*pb.ShardStatus)) {
-	r.surveyHere(func(s *survey) {
+	r.surveyHere(false, func(s *survey) {
 		leaders := slices.Clone(s.shards)
 		for i, report := range leaders {
 			if report.GetLeader() == "" {
@@ -273,7 +292,8 @@ func (r *Region) Leaders(done func([]*pb.ShardStatus)) {
 	})
 }
 
-func (r *Region) surveyHere(done func(*survey)) {
+func (r *Region) surveyHere(brief bool, done func(*survey)) {
+	r.nextInFull = r.nextInFull || !brief
 	r.next = append(r.next, done)
 	if !r.running {
 		r.runSurvey()
@@ -281,26 +301,29 @@ func (r *Region) surveyHere(done func(*survey)) {
 }
 
 func (r *Region) runSurvey() {
-	callers := r.next
-	r.running, r.next = len(callers) > 0, nil
+	callers, brief := r.next, !r.nextInFull && r.m.Now() >= r.inFullUntil
+	r.running, r.next, r.nextInFull = len(callers) > 0, nil, false
 	if !r.running {
 		return
 	}
-	r.askAll(&routerpb.Question{Body: &routerpb.Question_Survey{Survey: &routerpb.Survey{}}}, false, func(answers []*routerpb.Answer) {
-		s := r.sum(answers...)
-		for _, done := range callers {
-			done(s)
+	r.askAll(&routerpb.Question{Body: &routerpb.Question_Survey{Survey: &routerpb.Survey{Brief: brief}}}, false, func(answers []*routerpb.Answer) {
+		if s, sure := r.sum(answers...); sure {
+			for _, done := range callers {
+				done(s)
+			}
+		} else {
+			r.next, r.inFullUntil = append(callers, r.next...), r.m.Now().Add(inFullFor)
 		}
 		r.runSurvey()
 	})
 }
 
-func (r *Region) sum(answers ...*routerpb.Answer) *survey {
+func (r *Region) sum(answers ...*routerpb.Answer) (_ *survey, sure bool) {
 	s := &survey{shards: make([]*pb.ShardStatus, r.Shards)}
 	for _, a := range answers {
 		s.add(a)
 	}
-	return s
+	return s, s.unfold()
 }
 
 func (s *survey) add(a *routerpb.Answer) {
@@ -309,6 +332,8 @@ func (s *survey) add(a *routerpb.Answer) {
 			s.shards[report.Shard] = merge(s.shards[report.Shard], report)
 		}
 	}
+	s.summaries = append(s.summaries, a.GetSummaries()...)
+	s.abridged = s.abridged || a.GetAbridged()
 	s.traffic = append(s.traffic, a.GetTraffic()...)
 	s.waits = mergeWaits(s.waits, a.GetWaits())
 	s.bootIDs = append(s.bootIDs, a.GetBootIds()...)

@@ -268,11 +268,18 @@ type ReplicaReport struct {
 // Replicas describes this node's replicas, in order of ID.
 func (h *Host) Replicas() []ReplicaReport { return describeAll(h.sorted) }
 
-// RestlessReplicas is Replicas, less most of those that rest, which it only counts. A resting replica is sound and
-// current, and is described at least once in limits.Rest.
+// RestlessReplicas is Replicas for those that do not rest, and only counts the others. Those are sound and current.
 func (h *Host) RestlessReplicas() (_ []ReplicaReport, resting int) {
 	groups := h.restless()
 	return describeAll(groups), len(h.sorted) - len(groups)
+}
+
+// PartOfReplicas is Replicas for one of so many equal parts, if any rest. Otherwise it describes none.
+func (h *Host) PartOfReplicas(part, parts int) []ReplicaReport {
+	if !h.rota.Rests() {
+		return nil
+	}
+	return describeAll(h.sorted[len(h.sorted)*part/parts : len(h.sorted)*(part+1)/parts])
 }
 
 func describeAll(groups []*Group) []ReplicaReport {

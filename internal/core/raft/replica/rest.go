@@ -27,7 +27,7 @@ const (
 // stir keeps a replica from resting for a while.
 func (g *Group) stir() { g.seat.Unsettle(restBeats) }
 
-// restless returns the groups that are due. After a pause that includes those whose proofs have run out unnoticed.
+// restless returns the groups that are stirred. After a pause that includes those whose proofs have run out unnoticed.
 func (h *Host) restless() []*Group {
 	now := int64(h.m.Now())
 	for i, until := range h.readyUntils {
@@ -35,7 +35,7 @@ func (h *Host) restless() []*Group {
 			h.sorted[i].seat.Stir()
 		}
 	}
-	return h.rota.Due()
+	return h.rota.Stirred()
 }
 
 // groupsOfTheSecond returns those whose turn it is for what each does once a second. Many are spread over its ticks.

@@ -11,6 +11,8 @@ import (
 	"tidewell.dev/homeport/internal/release"
 )
 
+const stockParts = 50
+
 // agent keeps this node's session with the controller.
 //
 // A session begins with a ticket, drawn at random and sent to whoever may lead. A controller answers
@@ -37,6 +39,7 @@ type agent struct {
 	meter     workMeter
 	holdings  *directorypb.Holdings
 	fellows   []string // the voters of the groups in holdings
+	stockPart int      // of the resting replicas, that was last looked at
 	confirmed uint64   // the revision of holdings that the controller has
 
 	obeyed    uint64 // the edition last placed
@@ -213,12 +216,14 @@ func (a *agent) takeStock() bool {
 	return true
 }
 
-// holdingsStand looks at a resting replica only in its turn.
+// holdingsStand looks at a resting replica once in stockParts ticks, since no more than its size should change.
 func (a *agent) holdingsStand() bool {
 	told := a.holdings
 	replicas, resting := a.host.RestlessReplicas()
+	a.stockPart = (a.stockPart + 1) % stockParts
 	return uint32(a.host.Level()) == told.RecordedLevel && a.Disk() == told.Disk && slices.Equal(a.missed(), told.Missed) &&
-		len(replicas)+resting == len(told.Replicas) && !slices.ContainsFunc(replicas, a.isNews)
+		len(replicas)+resting == len(told.Replicas) && !slices.ContainsFunc(replicas, a.isNews) &&
+		!slices.ContainsFunc(a.host.PartOfReplicas(a.stockPart, stockParts), a.isNews)
 }
 
 // missed returns the fellow voters that this node does not hear.

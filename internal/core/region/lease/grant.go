@@ -11,12 +11,13 @@ import (
 	"tidewell.dev/homeport/internal/machine"
 )
 
-// Grant is what the directory last told this node of a shard. It is never changed. See histories.go.
+// Grant is what the directory last told this node of a shard. Only a renewal changes it, and only its times. See histories.go.
 type Grant struct {
 	history, directory uint64
-	// asked is when the node asked for it, and leasedAt when it last did so and was given a lease.
-	asked, leasedAt    machine.Instant
-	until, leasedUntil machine.Instant
+	// given is nil if that answer gave it no time. Its part of the lease counts only if it is Served.
+	given *grantTimes
+	// These are what it had from earlier answers. leasedAt is when the node last asked and was given a lease.
+	until, leasedUntil, leasedAt machine.Instant
 
 	// SucceededAt is when the node first heard that this history had taken another's place, or zero if it took none.
 	SucceededAt machine.Instant
@@ -34,20 +35,44 @@ type Grant struct {
 func (g *Grant) Admitted() bool { return g.history != 0 }
 
 // Held reports whether the history is the shard's present one, and no other holds a grant. The region need have no lease.
-func (g *Grant) Held(now machine.Instant) bool { return now < g.until }
+func (g *Grant) Held(now machine.Instant) bool { return now < g.HeldUntil() }
+
+// HeldUntil returns when that ends, unless it is renewed.
+func (g *Grant) HeldUntil() machine.Instant {
+	if g.given == nil {
+		return g.until
+	}
+	return max(g.until, machine.Instant(g.given.until.Load()))
+}
+
+// lease returns until when it has its part of the lease, and when the node last asked and was given that.
+func (g *Grant) lease() (until, asked machine.Instant) {
+	if g.given != nil && g.Served {
+		return max(g.leasedUntil, machine.Instant(g.given.leasedUntil.Load())), max(g.leasedAt, machine.Instant(g.given.leasedAt.Load()))
+	}
+	return g.leasedUntil, g.leasedAt
+}
 
 // Leased reports whether it also has its part of the lease that was given to its directory. That comes only once the
 // shard is noted to have served: one that then loses its disks in both regions cannot pass for new.
-func (g *Grant) Leased(now machine.Instant) bool { return now < g.leasedUntil }
+func (g *Grant) Leased(now machine.Instant) bool {
+	until, _ := g.lease()
+	return now < until
+}
 
 // LeasedSince reports whether the directory gave it a lease in answer to an ask from after that instant.
 // One that may yet turn out to be retired does not count.
-func (g *Grant) LeasedSince(at machine.Instant) bool { return g.leasedAt > at }
+func (g *Grant) LeasedSince(at machine.Instant) bool {
+	_, asked := g.lease()
+	return asked > at
+}
 
 // Claimant is a node's shards. Its methods run on the loop.
 type Claimant interface {
-	// Claims lists them all, with a claim for each that the node leads.
-	Claims() *leasepb.GrantAsk
+	// Shards lists them all. The list is never changed.
+	Shards() []uint32
+	// Claims has a claim for each that the node leads, and names those that are forming. Of those that rest it need have only a part.
+	Claims(part, parts int) *leasepb.GrantAsk
 	// Granted tells that a shard has been given a grant, and had none.
 	Granted(shard uint32, g *Grant)
 	// EndHistory has a shard begin a history, if it is still in this one.
@@ -59,6 +84,9 @@ type grantee struct {
 	claimant Claimant
 	grants   [limits.Shards]atomic.Pointer[Grant]
 	askDue   bool
+	roster   roster
+	// editions counts those that this process has named as a leader.
+	editions uint64
 	// claimed lists the shards of the last ask, which was made at claimedAt.
 	claimed   []uint32
 	claimedAt machine.Instant
@@ -67,6 +95,9 @@ type grantee struct {
 }
 
 var noGrant = &Grant{}
+
+// claimParts is over how many renewals the claims of resting shards are spread. Those take far less than Longest.Silence.
+const claimParts = 6
 
 // SetClaimant must be called before the loop's next turn, on a node that has shards.
 func (s *Service) SetClaimant(c Claimant) { s.claimant = c }
@@ -126,8 +157,15 @@ func (s *Service) grantAsk() *leasepb.GrantAsk {
 	if s.claimant == nil {
 		return nil
 	}
-	ask := s.claimant.Claims()
-	s.claimed, s.claimedAt = ask.GetShards(), s.m.Now()
+	s.claimed, s.claimedAt = s.claimant.Shards(), s.m.Now()
+	var ask *leasepb.GrantAsk
+	if s.roster.renewable(s.claimedAt, s.claimed) {
+		ask = s.claimant.Claims(s.roster.renewals%claimParts, claimParts)
+		ask.Edition = s.roster.edition
+	} else {
+		ask = s.claimant.Claims(0, 1)
+	}
+	ask.Shards = s.claimed
 	for _, claim := range ask.GetClaims() {
 		seen := s.lastGrant(claim.GetShard())
 		claim.SeenPresent, claim.SeenDirectory = seen.history, seen.directory
@@ -138,6 +176,9 @@ func (s *Service) grantAsk() *leasepb.GrantAsk {
 // lacksGrants reports whether some shard has much less of the lease than the node has.
 func (s *Service) lacksGrants() bool {
 	enough := s.view.share.expires.Add(-s.config.Length.beat())
+	if r := &s.roster; r.whole && int64(enough) < r.times.leasedUntil.Load() && slices.Equal(r.shards, s.claimed) {
+		return false
+	}
 	return slices.ContainsFunc(s.claimed, func(shard uint32) bool {
 		return !s.lastGrant(shard).Leased(enough)
 	})
@@ -145,55 +186,57 @@ func (s *Service) lacksGrants() bool {
 
 // acceptGrants takes the answer to an ask of this boot. onOwnClock converts a time that the leader has measured.
 func (s *Service) acceptGrants(asked machine.Instant, a *leasepb.Grants, onOwnClock func(time.Duration) time.Duration) {
-	end := func(left int64) machine.Instant {
-		if left <= 0 {
-			return 0
-		}
-		return asked.Add(onOwnClock(min(time.Duration(left), Longest.lasts())))
-	}
 	now := s.m.Now()
 	s.view.share.learnDates(now, a)
-	for _, given := range a.GetShards() {
-		g := &Grant{
-			history: given.GetPresent(), directory: a.GetDirectory(), asked: asked,
-			Confirmed: a.GetConfirmed(), Served: given.GetServed(),
-			Allowance: a.GetAllowance(), VouchSpent: given.GetVouchSpent(),
-		}
-		if given.GetDisplaces() {
-			g.SucceededAt = now
-		}
-		if !given.GetWithheld() {
-			g.until = end(a.GetRemaining())
-		}
-		if g.until != 0 && g.Served && a.GetLeased() > 0 {
-			g.leasedUntil = end(a.GetLeased())
-		}
-		if g.leasedUntil != 0 && !a.GetMayBeRetired() {
-			g.leasedAt = asked
-		}
-		if given.GetShard() < limits.Shards {
-			s.keepGrant(now, given.GetShard(), g)
-		}
+	switch r := &s.roster; {
+	case a == nil:
+	case !a.GetRenews():
+		s.acceptFull(now, asked, a, onOwnClock)
+	case a.GetEdition() == r.edition && asked >= r.asked && r.renewable(now, s.claimed):
+		r.times.extend(asked, a, onOwnClock)
+		r.asked = asked
+		r.renewals++
 	}
 	for _, claim := range a.GetEnded() {
 		s.claimant.EndHistory(claim.GetShard(), claim.GetHistory())
 	}
 }
 
-func (s *Service) keepGrant(now machine.Instant, shard uint32, g *Grant) {
-	was := s.lastGrant(shard)
-	if g.asked < was.asked {
+func (s *Service) acceptFull(now, asked machine.Instant, a *leasepb.Grants, onOwnClock func(time.Duration) time.Duration) {
+	if asked < s.roster.asked {
 		return
 	}
+	times := &grantTimes{}
+	times.extend(asked, a, onOwnClock)
+	s.roster = newRoster(asked, a, times)
+	for _, given := range a.GetShards() {
+		g := &Grant{
+			history: given.GetPresent(), directory: a.GetDirectory(),
+			Confirmed: a.GetConfirmed(), Served: given.GetServed(),
+			Allowance: a.GetAllowance(), VouchSpent: given.GetVouchSpent(),
+		}
+		if given.GetDisplaces() {
+			g.SucceededAt = now
+		}
+		if !given.GetWithheld() && a.GetRemaining() > 0 {
+			g.given = times
+		}
+		if given.GetShard() < limits.Shards {
+			s.keepGrant(now, given.GetShard(), g)
+		}
+	}
+}
+
+func (s *Service) keepGrant(now machine.Instant, shard uint32, g *Grant) {
+	was := s.lastGrant(shard)
 	renews := g.history == was.history && g.directory == was.directory
 	if renews {
-		if g.until == 0 {
+		if g.given == nil {
 			g.Allowance = was.Allowance // The history may be about to be retired, with the allowance that it has had.
 		}
 		g.SucceededAt = was.SucceededAt
-		g.until = max(g.until, was.until)
-		g.leasedAt = max(g.leasedAt, was.leasedAt)
-		g.leasedUntil = max(g.leasedUntil, was.leasedUntil)
+		g.until = was.HeldUntil()
+		g.leasedUntil, g.leasedAt = was.lease()
 	}
 	s.grants[shard].Store(g)
 	switch {

@@ -33,6 +33,11 @@ type grantor struct {
 	formingUntil machine.Instant
 	// dates is by the document's name.
 	dates map[string]storedDates
+
+	pageChanges uint64
+	// named is the name of edition. See renewal.go.
+	edition edition
+	named   uint64
 }
 
 // page is a shard's Histories. Only the leader changes one, so it is read once in a leadership.
@@ -117,6 +122,11 @@ func (g *grantor) answer(name, address string, asked *leasepb.Stamp, ask *leasep
 			g.formingUntil = now.Add(s.config.Length.overdue())
 		}
 	}
+	grants.Edition = g.editionName()
+	if grants.Edition != 0 && grants.Edition == ask.GetEdition() {
+		grants.Renews = true
+		return grants
+	}
 	for _, shard := range ask.GetShards() {
 		p := g.page(shard)
 		grants.Shards = append(grants.Shards, &leasepb.Grant{
@@ -200,12 +210,14 @@ func (g *grantor) swap(shard uint32, p *page, next *leasepb.Histories) {
 	}
 	s := g.l.s
 	g.swaps++
+	g.pageChanges++
 	p.swapping, p.retiring = true, next.GetPresent() != p.GetPresent()
 	s.directory.Swap(pageName(shard), p.version, codec.Encode(next), func(err error) {
 		if s.leadership() != g.l {
 			return
 		}
 		g.swaps--
+		g.pageChanges++
 		p.swapping, p.retiring = false, false
 		g.load(shard, p)
 		if err != nil {

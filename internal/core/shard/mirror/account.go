@@ -37,6 +37,8 @@ type account struct {
 	reserved int64
 	// windowShare is zero until a tick needs it. See budget.go.
 	windowShare uint64
+	// counts is in the order of the rota.
+	counts []roomCounts
 
 	rejoinRoom
 	logShares
@@ -54,25 +56,33 @@ type roomCounts struct {
 
 // keepAccount runs at every heartbeat, and is given the replicas and streams that this one looks at.
 func (mr *Mirror) keepAccount(due []*lagProbes, streams []*stream, standing lease.Standing) {
+	a := &mr.account
 	for _, k := range due {
-		k.counts = roomCounts{held: k.shard.BacklogBytes(), retained: k.shard.RetainedBytes()}
+		if k.seat.Index() < 0 {
+			continue
+		}
+		counts := &a.counts[k.seat.Index()]
+		*counts = roomCounts{held: k.shard.BacklogBytes(), retained: k.shard.RetainedBytes()}
 		if standing.Deposed != mr.region.Other() && !k.shard.ShardState().ForkOpen() {
-			k.counts.strandable = true
-			k.counts.stored, k.counts.unfiled = k.shard.StoredBytes(), k.shard.Unfiled()
+			counts.strandable = true
+			counts.stored, counts.unfiled = k.shard.StoredBytes(), k.shard.Unfiled()
 		}
 	}
-	a := &mr.account
 	a.held, a.unfiled, a.reserved = 0, 0, 0
-	a.windowShare = 0
-	for _, k := range mr.rota.All() {
-		a.held += k.counts.held
-		a.unfiled += k.counts.unfiled.Held
-		a.reserved += max(k.counts.unfiled.Growth, 0)
+	if !mr.rota.Rests() || mr.heartbeats%uint64(restBeats) == 0 {
+		a.windowShare = 0
+	}
+	for i := range a.counts {
+		counts := &a.counts[i]
+		a.held += counts.held
+		a.unfiled += counts.unfiled.Held
+		a.reserved += max(counts.unfiled.Growth, 0)
 	}
 	var most int64
-	for _, k := range mr.rota.All() {
-		if k.counts.strandable {
-			most = max(most, k.counts.passingNeed(a.unfiled))
+	for i := range a.counts {
+		counts := &a.counts[i]
+		if counts.strandable {
+			most = max(most, counts.passingNeed(a.unfiled))
 		}
 	}
 	a.reserved += most
@@ -116,9 +126,12 @@ func spaceOf(streams []*stream) (space replica.Space, known bool) {
 // at a half, even if it wrote them all (shard/undelivered.go).
 func (mr *Mirror) backlogAlarms() []string {
 	a := &mr.account
+	if a.unfiled == 0 || !mr.backlogLasts() {
+		return nil
+	}
 	space, known := spaceOf(mr.streams)
 	used, left := a.held+a.reserved, space.Measured.Writes-space.Kept
-	if !known || a.unfiled == 0 || 2*used < max(left, space.Kept/2) || !mr.backlogLasts() {
+	if !known || 2*used < max(left, space.Kept/2) {
 		return nil
 	}
 	return []string{alarm.BacklogFilling.Sayf("writes that %s lacks take %d MiB on %s, with the room to file them "+
@@ -131,7 +144,7 @@ func (mr *Mirror) backlogLasts() bool {
 	if mr.lease.Standing().Deposed == mr.region {
 		return false
 	}
-	return slices.ContainsFunc(mr.streams, func(s *stream) bool {
+	return slices.ContainsFunc(mr.restless(), func(s *stream) bool {
 		return s.delivered < s.shard.ShardState().Outbox.End && (!s.flowing() || !s.counted.keepsUp)
 	})
 }

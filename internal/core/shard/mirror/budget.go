@@ -39,8 +39,8 @@ func shareOf(total uint64, othersNeed []uint64) uint64 {
 func (mr *Mirror) shareOfWindow(total uint64) uint64 {
 	if mr.account.windowShare == 0 {
 		var needs []uint64
-		for _, k := range mr.rota.All() {
-			needs = append(needs, k.counts.retained)
+		for _, counts := range mr.account.counts {
+			needs = append(needs, counts.retained)
 		}
 		slices.Sort(needs)
 		mr.account.windowShare = max(shareOf(total, needs[:len(needs)-1]), 1)

@@ -112,9 +112,9 @@ func (mr *Mirror) Lag(id uint32) time.Duration { return mr.replicas[id].lag(mr.m
 
 // catchUpTime estimates how long it will be until a shard's lag is normal. A node's streams drain one
 // after another, so the estimate is for the last of them.
-func (mr *Mirror) catchUpTime(id uint32) time.Duration {
-	switch s := mr.stream(id); {
-	case mr.Lag(id) < normalLag:
+func (mr *Mirror) catchUpTime(s *stream, lag time.Duration) time.Duration {
+	switch {
+	case lag < normalLag:
 		return 0
 	case s == nil || !s.flowing():
 		return pb.UnknownLag

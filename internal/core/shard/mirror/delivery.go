@@ -34,6 +34,7 @@ func (mr *Mirror) AwaitDelivery(
 	} else {
 		s.waiters = append(s.waiters, w)
 		s.lagProbes.stir()
+		mr.beEager()
 	}
 }
 

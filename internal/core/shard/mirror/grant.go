@@ -47,15 +47,17 @@ func (mr *Mirror) followRestarts(k *lagProbes) {
 	k.restarted = k.restarted && !mr.grant(k.shard).LeasedSince(k.restartAt)
 }
 
-// Claims implements lease.Claimant, as do Granted and EndHistory.
-func (mr *Mirror) Claims() *leasepb.GrantAsk {
+// Shards implements lease.Claimant, as do Claims, Granted and EndHistory.
+func (mr *Mirror) Shards() []uint32 { return mr.rota.IDs() }
+
+// Claims relies on this: a replica rests only while it is ready, and granted as one that has served.
+func (mr *Mirror) Claims(part, parts int) *leasepb.GrantAsk {
 	ask := &leasepb.GrantAsk{}
-	for _, s := range mr.streams {
-		ask.Claims = append(ask.Claims, s.claim())
-	}
-	for _, k := range mr.rota.All() {
+	for _, k := range mr.rota.StirredOrIn(part, parts) {
+		if k.stream != nil {
+			ask.Claims = append(ask.Claims, k.stream.claim())
+		}
 		sh := k.shard
-		ask.Shards = append(ask.Shards, sh.ID)
 		if !sh.Status().Ready || !mr.grant(sh).Admitted() {
 			ask.Forming = append(ask.Forming, sh.ID)
 		}

@@ -50,7 +50,8 @@ func (s *stream) hello(isReply bool) *mirrorpb.Hello {
 // winner's directory while it still leads a shard of the loser's. That shard's surrender names no founding, so no takeover answers it.
 func (s *stream) founding() uint64 {
 	if a := s.shard.ShardState(); a.Phase == ownership.Phase_PHASE_SURRENDERED && !a.Damaged {
-		if placed, _ := s.mirror.placed(); !slices.Contains(placed, replica.GroupID(s.shard.ID)) || !s.mirror.lease.FoundingIsNear() {
+		here, _ := placed(s.mirror.geography.Near(), s.m.Self().Name)
+		if !slices.Contains(here, replica.GroupID(s.shard.ID)) || !s.mirror.lease.FoundingIsNear() {
 			return 0
 		}
 	}

@@ -1,6 +1,7 @@
 package mirror
 
 import (
+	"slices"
 	"time"
 
 	"tidewell.dev/homeport/internal/core/rota"
@@ -8,14 +9,16 @@ import (
 	"tidewell.dev/homeport/internal/core/shard/mirror/mirrorpb"
 	"tidewell.dev/homeport/internal/core/shard/ownership"
 	"tidewell.dev/homeport/internal/machine"
+	"tidewell.dev/homeport/internal/release"
 )
 
 const (
 	// lagProbesPeriod is how often a node asks for the lag probes of those that share its shards, and so how
 	// much a shard's lag jumps by when its leader dies.
 	lagProbesPeriod = 500 * time.Millisecond
-	// rollCallLead is how long before each heartbeat a leader calls the roll, so that the heartbeat's lag probe is fresh.
-	rollCallLead = 5 * time.Millisecond
+	// A node with many replicas asks for some lagProbesAtOnce at each heartbeat, so that no answer holds up a loop.
+	lagProbesAtOnce   = 160
+	mostLagProbeParts = int(lagProbesPeriod / heartbeatPeriod)
 )
 
 // lagProbes is what one replica of a shard knows of lag, in both directions. Lag probes are made by leaders, and
@@ -28,7 +31,7 @@ type lagProbes struct {
 	// stream is nil unless the replica leads.
 	stream *stream
 	seat   *rota.Seat // see rest.go
-	counts roomCounts
+	leader string     // as counted in Mirror.leaders
 	// opened is when the replica was opened or, if later, when it saw its shard restart around it. incarnation is the last that it saw.
 	opened      machine.Instant
 	incarnation uint64
@@ -66,7 +69,14 @@ type lagProbes struct {
 func (k *lagProbes) receive(m lagProbe) { k.received.add(m, k.shard.ShardState().Inbox) }
 
 func (k *lagProbes) lag(now machine.Instant) time.Duration {
+	k.followChorus()
 	return k.received.lag(k.shard.ShardState().Inbox, now)
+}
+
+func (k *lagProbes) followChorus() {
+	if k.stream != nil {
+		k.stream.followChorus()
+	}
 }
 
 // hearLagProbe takes one from the peer shard, if that speaks for all of its region. While former machines of that
@@ -90,28 +100,50 @@ func (s *stream) probeOutbox() {
 	}
 }
 
-// askLagProbes runs at every heartbeat. A node with a replica that has no lag probe asks each time, since the only one may be
-// with a leader that is about to die.
-func (mr *Mirror) askLagProbes() {
-	asked, lacking := mr.m.Now(), false
-	for _, k := range mr.rota.Stirred() {
-		lacking = lacking || k.received.reached.at == 0
+func (mr *Mirror) noteLeader(k *lagProbes, leader string) {
+	if k.leader != "" {
+		mr.leaders[k.leader]--
 	}
-	if !lacking && asked.Sub(mr.lagProbesAsked) < lagProbesPeriod {
+	if leader != "" {
+		mr.leaders[leader]++
+	}
+	k.leader = leader
+}
+
+// askLagProbes runs at every heartbeat. A node with a replica that has no lag probe asks each time, since the only one may be
+// with a leader that is about to die. While all is well only leaders are asked, since the others have theirs from those.
+func (mr *Mirror) askLagProbes() {
+	asked, stirred := mr.m.Now(), mr.rota.Stirred()
+	parts := 1
+	if mr.Level() >= release.Rolling {
+		parts = min(len(mr.replicas)/lagProbesAtOnce+1, mostLagProbeParts)
+	}
+	lacking := slices.ContainsFunc(stirred, func(k *lagProbes) bool { return k.received.reached.at == 0 })
+	if !lacking && asked.Sub(mr.lagProbesAsked) < lagProbesPeriod/time.Duration(parts)-heartbeatPeriod/2 {
 		return
 	}
-	shards, _ := mr.placed()
 	mr.lagProbesAsked = asked
-	for _, address := range sharers(mr.geography.Near(), shards) {
-		if address != mr.m.Self().Peer {
-			mr.near.Ask(address, &mirrorpb.LagProbesQuestion{}, asked.Add(lagProbesPeriod), func(a *mirrorpb.LagProbesAnswer) { mr.takeLagProbes(a, asked) })
+	question := &mirrorpb.LagProbesQuestion{}
+	if parts > 1 {
+		mr.lagProbesPart = (mr.lagProbesPart + 1) % uint32(parts)
+		question.Part, question.Parts = mr.lagProbesPart, uint32(parts)
+	}
+	well := mr.calm && !slices.ContainsFunc(stirred, func(k *lagProbes) bool { return k.leader == "" || k.lag(asked) > 2*lagProbesPeriod })
+	for _, node := range mr.sharing().near {
+		if node.Peer != mr.m.Self().Peer && (!well || mr.leaders[node.Name] > 0) {
+			mr.near.Ask(node.Peer, question, asked.Add(lagProbesPeriod), func(a *mirrorpb.LagProbesAnswer) { mr.takeLagProbes(a, asked) })
 		}
 	}
 }
 
-func (mr *Mirror) showLagProbes(_ machine.Sender, _ *mirrorpb.LagProbesQuestion, answer func(*mirrorpb.LagProbesAnswer)) {
-	a := &mirrorpb.LagProbesAnswer{Clock: int64(mr.m.Now())}
-	for _, k := range mr.rota.All() {
+func (mr *Mirror) showLagProbes(_ machine.Sender, q *mirrorpb.LagProbesQuestion, answer func(*mirrorpb.LagProbesAnswer)) {
+	replicas := mr.rota.All()
+	if part, parts := int(q.Part), int(q.Parts); part < parts {
+		replicas = replicas[len(replicas)*part/parts : len(replicas)*(part+1)/parts]
+	}
+	a := &mirrorpb.LagProbesAnswer{Clock: int64(mr.m.Now()), Shards: make([]*mirrorpb.ShardLagProbes, 0, len(replicas))}
+	for _, k := range replicas {
+		k.followChorus()
 		a.Shards = append(a.Shards, &mirrorpb.ShardLagProbes{
 			Shard: k.shard.ID, Received: k.received.reached.encode(), Delivered: k.delivered.reached.encode(), Outrun: k.outrun,
 		})

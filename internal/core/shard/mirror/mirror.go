@@ -91,7 +91,11 @@ type Mirror struct {
 
 	envelopeRoom [envelopeBytes / 2]byte // in which the usual envelope is encoded
 
+	pace
 	lagProbesAsked machine.Instant
+	lagProbesPart  uint32         // that was last asked for
+	leaders        map[string]int // how many of the replicas follow each node
+	sharers        sharing
 	replicas       map[uint32]*lagProbes  // of the shards on this node
 	rota           *rota.Rota[*lagProbes] // of the same
 	standing       lease.Standing         // at the last heartbeat
@@ -126,7 +130,7 @@ func New(m machine.Machine, geography directory.Geography, holder *lease.Service
 	mr := &Mirror{
 		m: m, config: config, region: m.Self().Site.Region(), geography: geography, lease: holder, admission: control,
 		replicas: map[uint32]*lagProbes{}, failedUntil: map[pairing]machine.Instant{}, readers: readers{m: m},
-		remoteKeeping: map[uint32]machine.Instant{},
+		remoteKeeping: map[uint32]machine.Instant{}, leaders: map[string]int{},
 	}
 	mr.rota, mr.lastRest = rota.New[*lagProbes](restBeats, config.ActsLarge), m.Self().BootID
 	holder.SetClaimant(mr)
@@ -139,12 +143,8 @@ func New(m machine.Machine, geography directory.Geography, holder *lease.Service
 	m.Handle(machine.TopicMirror, mr.receiveEntries)
 	m.Handle(machine.TopicMirrorBeat, mr.receive)
 	m.Handle(machine.TopicArriving, mr.noteArriving)
-	machine.Every(m, heartbeatPeriod, func() {
-		mr.CallRoll()
-		m.After(rollCallLead, mr.heartbeat)
-	})
+	machine.Every(m, heartbeatPeriod, mr.beginHeartbeat)
 	machine.Every(m, probePeriod, mr.probe)
-	machine.Every(m, heartbeatPeriod, mr.askLagProbes)
 	return mr
 }
 
@@ -165,17 +165,25 @@ func (mr *Mirror) Opened(sh *shard.Shard) {
 	k := &lagProbes{shard: sh, opened: mr.m.Now()}
 	k.seat = mr.rota.Add(sh.ID, k)
 	mr.replicas[sh.ID] = k
+	mr.account.counts = slices.Insert(mr.account.counts, k.seat.Index(), roomCounts{})
 	mr.lease.AskForGrants()
 }
 
 // Closed implements shard.Observer, as do Changed and Applied.
 func (mr *Mirror) Closed(sh *shard.Shard) {
-	mr.rota.Remove(mr.replicas[sh.ID].seat)
+	k := mr.replicas[sh.ID]
+	if k.stream != nil {
+		k.stream.endRest()
+	}
+	mr.noteLeader(k, "")
+	mr.account.counts = slices.Delete(mr.account.counts, k.seat.Index(), k.seat.Index()+1)
+	mr.rota.Remove(k.seat)
 	delete(mr.replicas, sh.ID)
 }
 
 func (mr *Mirror) Changed(sh *shard.Shard) {
 	mr.replicas[sh.ID].unsettle()
+	mr.noteLeader(mr.replicas[sh.ID], sh.Status().Leader)
 	i, had := mr.find(sh.ID)
 	if had {
 		s := mr.streams[i]
@@ -217,7 +225,11 @@ func (mr *Mirror) heartbeat() {
 		}
 	}
 	for _, s := range streams {
+		s.followChorus()
 		s.heartbeat(standing)
+		if s.eager() {
+			mr.beEager()
+		}
 	}
 	mr.tellStuck(due)
 	mr.tellRescuing()
@@ -243,11 +255,13 @@ func (mr *Mirror) Linked(id uint32) bool {
 // Report describes a replica: its own lag, and the rest of what concerns the link if this node leads it.
 func (mr *Mirror) Report(sh *shard.Shard) *pb.ShardStatus {
 	report, a := sh.Report(), sh.ShardState()
-	report.LagSeconds = mr.replicas[sh.ID].lag(mr.m.Now()).Seconds()
-	report.CatchingUp = mr.replicas[sh.ID].catchingUp()
-	report.CatchUpSeconds = mr.catchUpTime(sh.ID).Seconds()
-	report.DrainingSeconds = mr.replicas[sh.ID].draining(mr.m.Now()).Seconds()
-	if s := mr.stream(sh.ID); s != nil {
+	k, now := mr.replicas[sh.ID], mr.m.Now()
+	lag := k.lag(now)
+	report.LagSeconds = lag.Seconds()
+	report.CatchingUp = k.catchingUp()
+	report.CatchUpSeconds = mr.catchUpTime(k.stream, lag).Seconds()
+	report.DrainingSeconds = k.draining(now).Seconds()
+	if s := k.stream; s != nil {
 		s.reportLogReach(report)
 		report.Linked = s.heardWithin(limits.PeerShardLostAfter)
 		report.BacklogEvents = a.Outbox.End - min(s.delivered, a.Outbox.End)

@@ -19,27 +19,26 @@ const (
 	longestEnvelopeGap = 2 * envelopeGap
 	// envelopeBytes is small enough that even on a slow link the receiver sees envelopes keep arriving.
 	envelopeBytes = 128 << 10
-	// beatSlack is how long heartbeats may ride only with data before one goes by the control lane.
-	beatSlack = 200 * time.Millisecond
 	// silentAfter is less than the silence after which a leader is replaced, so its successor finds it silent.
-	silentAfter = beatSlack + heartbeatPeriod
+	silentAfter = (fullEvery + 2) * heartbeatPeriod
 	forgetAfter = time.Minute
 )
 
 // peer is a node of the other region.
 type peer struct {
-	mirror  *Mirror
-	address machine.Peer
-	name    string // once it has been heard
-	clock   machine.PeerClock
-	streams []*stream // whose peer shards it leads
-	hellos  []*mirrorpb.Hello
+	mirror   *Mirror
+	address  machine.Peer
+	name     string // once it has been heard
+	clock    machine.PeerClock
+	streams  []*stream // whose peer shards it leads
+	listings []listing // of the same
+	chorus   chorus
+	hellos   []*mirrorpb.Hello
 	// attempts counts the writes that are being forwarded to it.
 	attempts int
 
 	data, greetings *machine.Throttle
-	sent, beaten    machine.Instant
-	toldResting     machine.Instant // when its resting streams were last listed
+	sent            machine.Instant
 	used            machine.Instant
 	// reachedAt is when the latest probe that it has answered was sent.
 	reachedAt machine.Instant
@@ -85,8 +84,8 @@ func (p *peer) sendHellos() {
 func (p *peer) sendData() {
 	envelope, size := &mirrorpb.Envelope{}, 0
 	var gap time.Duration
-	for _, s := range p.streams {
-		if s.resting != 0 || !s.granted() {
+	for s := range p.restless {
+		if !s.granted() {
 			continue
 		}
 		if !s.introduced {
@@ -124,18 +123,19 @@ func (p *peer) heartbeat() bool {
 	if len(p.streams) == 0 {
 		return p.attempts > 0 || now.Sub(p.used) < forgetAfter
 	}
-	envelope := &mirrorpb.Envelope{}
-	if now.Sub(p.toldResting) >= restingBeatsEvery-heartbeatPeriod/2 {
-		p.toldResting = now
+	// A full one goes by the control lane even if data has just gone, since that may be held up.
+	mr := p.mirror
+	if !mr.full() && (!mr.sends(now) || now.Sub(p.sent) < heartbeatPeriod/2) {
+		return true
+	}
+	envelope := &mirrorpb.Envelope{Eager: mr.calm && now < mr.eagerUntil}
+	if mr.full() {
 		p.tellResting(envelope, now)
 	}
-	if now.Sub(p.sent) >= heartbeatPeriod/2 || now.Sub(p.beaten) >= beatSlack {
-		for _, s := range p.streams {
-			if s.resting == 0 && s.heardWithin(limits.PeerShardLostAfter) && s.granted() {
-				envelope.Beats = append(envelope.Beats, s.beat())
-			}
+	for s := range p.restless {
+		if s.heardWithin(limits.PeerShardLostAfter) && s.granted() {
+			envelope.Beats = append(envelope.Beats, s.beat())
 		}
-		p.beaten = now
 	}
 	if len(envelope.Beats)+len(envelope.Resting) > 0 {
 		p.send(machine.TopicMirrorBeat, envelope)
@@ -171,6 +171,9 @@ func (mr *Mirror) receive(from machine.Sender, body []byte) {
 	p.heard = now
 	if len(body) >= batchBytes {
 		p.poured = now
+	}
+	if e.Eager {
+		mr.urgedUntil = now.Add(eagerFor)
 	}
 	p.hearProbe(&e)
 	sent := dating{theirs: machine.Instant(e.Clock)}

@@ -31,26 +31,45 @@ func replicasOf(topology *directory.Topology, id replica.GroupID) []int {
 	return nil
 }
 
+// sharing is who else holds the groups that are placed on this node, by a pair of topologies.
+type sharing struct {
+	nearTopology, remoteTopology *directory.Topology
+	// near share its shards. remote hold their peer shards, or the other directory if this node has a seat in its own.
+	near, remote []directory.Member
+}
+
+func (mr *Mirror) sharing() *sharing {
+	near, remote := mr.geography.Near(), mr.geography.Remote()
+	if s := &mr.sharers; s.nearTopology != near || s.remoteTopology != remote {
+		groups, seated := placed(near, mr.m.Self().Name)
+		*s = sharing{nearTopology: near, remoteTopology: remote, near: sharers(near, groups)}
+		if seated {
+			groups = append(groups, replica.DirectoryGroup)
+		}
+		s.remote = sharers(remote, groups)
+	}
+	return &mr.sharers
+}
+
 // sharers returns the members of a topology, local or remote, that hold any of the groups.
-func sharers(topology *directory.Topology, groups []replica.GroupID) (peers []machine.Peer) {
+func sharers(topology *directory.Topology, groups []replica.GroupID) (nodes []directory.Member) {
 	var members []int
 	for _, id := range groups {
 		members = append(members, replicasOf(topology, id)...)
 	}
 	slices.Sort(members)
 	for _, member := range slices.Compact(members) {
-		peers = append(peers, topology.Members[member].Peer)
+		nodes = append(nodes, topology.Members[member])
 	}
-	return peers
+	return nodes
 }
 
-// placed returns the shards that are placed on this node, and whether the directory is.
-func (mr *Mirror) placed() (shards []replica.GroupID, seated bool) {
-	near := mr.geography.Near()
+// placed returns the shards that are placed on a node, and whether the directory is.
+func placed(near *directory.Topology, node string) (shards []replica.GroupID, seated bool) {
 	if near == nil {
 		return nil, false
 	}
-	self := slices.IndexFunc(near.Members, func(m directory.Member) bool { return m.Name == mr.m.Self().Name })
+	self := slices.IndexFunc(near.Members, func(m directory.Member) bool { return m.Name == node })
 	for id, replicas := range near.Shards {
 		if slices.Contains(replicas, self) {
 			shards = append(shards, replica.GroupID(id))
@@ -60,12 +79,8 @@ func (mr *Mirror) placed() (shards []replica.GroupID, seated bool) {
 }
 
 func (mr *Mirror) probe() {
-	groups, seated := mr.placed()
-	if seated {
-		groups = append(groups, replica.DirectoryGroup)
-	}
-	for _, address := range sharers(mr.geography.Remote(), groups) {
-		mr.peer(address).probe()
+	for _, node := range mr.sharing().remote {
+		mr.peer(node.Peer).probe()
 	}
 }
 

@@ -5,7 +5,9 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"tidewell.dev/homeport/internal/core/raft/replica"
 	"tidewell.dev/homeport/internal/core/region/lease"
+	"tidewell.dev/homeport/internal/core/shard"
 	"tidewell.dev/homeport/internal/core/shard/mirror/mirrorpb"
 	"tidewell.dev/homeport/internal/core/shard/ownership"
 	"tidewell.dev/homeport/internal/limits"
@@ -19,14 +21,12 @@ import (
 //
 // Its peer shard must still hear it, and learn that it has written nothing. So a stream that comes to rest gives its last
 // beat a number. From then on the node's heartbeats list that number, with a fresh date, and the receiver takes that
-// for the same beat again. A number that it does not know says nothing, so the stream falls silent and is greeted.
+// for the same beat again (chorus.go). A number that it does not know says nothing, so the stream falls silent and is greeted.
 //
 // The one rule that an answer depends on is this: whatever changes a beat stirs its stream first, which ends the number.
 
 const (
 	restBeats = int(limits.Rest / heartbeatPeriod)
-	// restingBeatsEvery keeps a resting stream from seeming silent. It is what resting adds to an idle shard's lag.
-	restingBeatsEvery = beatSlack - heartbeatPeriod
 	// restBits is how much of an entry of Envelope.Resting is the number. The rest is the shard.
 	restBits = 48
 )
@@ -36,18 +36,74 @@ type rest struct {
 	// resting is the number of its last beat, or zero if it does not rest. restingBeat is that beat, once it is sent.
 	resting     uint64
 	restingBeat *mirrorpb.Beat
-	// peerRestingBeat is the last beat that the peer shard has numbered, or nil.
-	peerRestingBeat *mirrorpb.Beat
-	// hasTakenIt says that this stream has heard that beat since it came to rest itself, with nothing to do about it.
-	hasTakenIt bool
+}
+
+// listing is all that a heartbeat needs of one of a peer's streams, so that it need not visit those that rest.
+type listing struct {
+	rests bool
+	// inChorus says that the stream hears its peer shard whenever the chorus is heard.
+	inChorus bool
+	// entry is its part of Envelope.Resting, or zero until its numbered beat is sent.
+	entry uint64
+	// These two are as of the last visit. They stay true, and the stream is visited again before they are too old.
+	mandate      replica.Mandate
+	grantedUntil machine.Instant
+}
+
+func (s *stream) listing() *listing { return &s.peer.listings[s.place] }
+
+// restless yields the peer's streams that do not rest.
+func (p *peer) restless(yield func(*stream) bool) {
+	for i := range p.listings {
+		if !p.listings[i].rests && !yield(p.streams[i]) {
+			return
+		}
+	}
+}
+
+// restless returns those of the node's streams that may have anything under way.
+func (mr *Mirror) restless() (streams []*stream) {
+	if !mr.rota.Rests() {
+		return mr.streams
+	}
+	for _, k := range mr.rota.Stirred() {
+		if k.stream != nil {
+			streams = append(streams, k.stream)
+		}
+	}
+	return streams
+}
+
+// Rests reports whether any replica may rest just now.
+func (mr *Mirror) Rests() bool { return mr.rota.Rests() }
+
+// LedOrRestless returns the replicas that lead or do not rest, and whether that leaves out any.
+func (mr *Mirror) LedOrRestless() (replicas []*shard.Shard, abridged bool) {
+	for _, s := range mr.streams {
+		replicas = append(replicas, s.shard)
+	}
+	for _, k := range mr.rota.Stirred() {
+		if k.stream == nil {
+			replicas = append(replicas, k.shard)
+		}
+	}
+	return replicas, len(replicas) < len(mr.replicas)
 }
 
 // stir has the replica looked at in the next heartbeat.
 func (k *lagProbes) stir() {
 	k.seat.Stir()
 	if s := k.stream; s != nil && s.resting != 0 {
-		s.rest = rest{peerRestingBeat: s.peerRestingBeat}
+		s.endRest()
 		s.fedAt = s.m.Now()
+	}
+}
+
+func (s *stream) endRest() {
+	if s.resting != 0 {
+		s.leaveChorus()
+		s.rest, s.hasTakenIt = rest{}, false
+		*s.listing() = listing{}
 	}
 }
 
@@ -67,7 +123,9 @@ func (mr *Mirror) beginBeat(standing lease.Standing) []*lagProbes {
 		mr.rota.StirAll()
 	}
 	calm := standing.LinkUp && !standing.Deposed.Valid() && mr.lease.Holds(standing.Term) && !mr.account.short
-	mr.rota.Beat(calm && mr.Level() >= release.Rolling)
+	calm = calm && mr.Level() >= release.Rolling
+	mr.rota.Beat(calm)
+	mr.reviewPace(calm)
 	return mr.rota.Due()
 }
 
@@ -75,20 +133,28 @@ func (mr *Mirror) beginBeat(standing lease.Standing) []*lagProbes {
 func (k *lagProbes) reviewRest(mr *Mirror, now machine.Instant) {
 	s := k.stream
 	switch {
-	case mr.rota.Rests() && !(k.atEase(now) && (s == nil || s.atEase())):
+	case mr.rota.Rests() && !(k.atEase(now) && mr.grant(k.shard).Served && (s == nil || s.atEase())):
 		k.stir()
 	case s == nil:
 	case !k.seat.WillRest():
-		s.rest = rest{peerRestingBeat: s.peerRestingBeat}
+		s.endRest()
 	case s.resting == 0:
 		mr.lastRest++
 		s.resting = mr.lastRest%(1<<restBits-1) + 1
+		s.listing().rests = true
+	default:
+		s.renewListing()
 	}
+}
+
+func (s *stream) renewListing() {
+	l := s.listing()
+	l.mandate, l.grantedUntil = s.shard.Group.Mandate(), s.grant().HeldUntil()
 }
 
 func (k *lagProbes) atEase(now machine.Instant) bool {
 	a := k.shard.ShardState()
-	sound := k.shard.Status().Ready && a.Writable() && a.Phase == ownership.Phase_PHASE_SOUND && !a.ForkOpen()
+	sound := k.shard.Status().Ready && k.leader != "" && a.Writable() && a.Phase == ownership.Phase_PHASE_SOUND && !a.ForkOpen()
 	return sound && !k.catchingUp() && !k.restarted && k.drainBegan == 0 && k.lag(now) < normalLag && !k.latelyBehind(now)
 }
 
@@ -110,82 +176,54 @@ func (s *stream) atEase() bool {
 
 // tellResting adds the peer's resting streams to a heartbeat.
 func (p *peer) tellResting(e *mirrorpb.Envelope, now machine.Instant) {
-	for _, s := range p.streams {
-		if s.resting == 0 {
+	chorusHeard := now.Sub(p.chorus.heard) < silentAfter
+	var mandate replica.Mandate
+	var ledAt machine.Instant
+	for i := range p.listings {
+		l := &p.listings[i]
+		if !l.rests {
 			continue
 		}
-		ledAt := int64(s.ledAt())
-		switch {
-		case now.Sub(s.heard) >= silentAfter || !s.granted() || ledAt == 0:
-			s.lagProbes.stir()
-		case s.restingBeat == nil:
-			s.restingBeat = s.beat()
-			s.restingBeat.Rest = s.resting
-			e.Beats = append(e.Beats, s.restingBeat)
-		default:
-			s.checkRestingBeat()
-			e.Resting = append(e.Resting, uint64(s.shard.ID)<<restBits|s.resting)
-			if e.RestingLedAt == 0 || ledAt < e.RestingLedAt {
-				e.RestingLedAt = ledAt
-			}
+		if l.mandate != mandate {
+			mandate, ledAt = l.mandate, l.mandate.LedAt(now)
 		}
+		if l.entry == 0 || !l.inChorus || !chorusHeard || now >= l.grantedUntil || now.Sub(ledAt) >= silentAfter {
+			if !p.streams[i].mayBeListed(e, now) {
+				continue
+			}
+			mandate, ledAt = l.mandate, l.mandate.LedAt(now)
+		}
+		if selfcheck.On() {
+			p.streams[i].checkListing(ledAt)
+		}
+		if e.Resting == nil {
+			e.Resting, e.RestingLedAt = make([]uint64, len(p.listings)), int64(ledAt)
+		}
+		e.Resting[i], e.RestingLedAt = l.entry, min(e.RestingLedAt, int64(ledAt))
 	}
 }
 
-func (s *stream) checkRestingBeat() {
-	if !selfcheck.On() {
-		return
+// mayBeListed visits a stream whose listing does not settle that. One that has just come to rest adds its beat instead.
+func (s *stream) mayBeListed(e *mirrorpb.Envelope, now machine.Instant) bool {
+	if !s.heardWithin(silentAfter) || !s.grant().Held(now) || s.ledAt() == 0 {
+		s.lagProbes.stir()
+		return false
 	}
+	s.renewListing()
+	if s.restingBeat != nil {
+		return true
+	}
+	s.restingBeat = s.beat()
+	s.restingBeat.Rest = s.resting
+	s.listing().entry = uint64(s.shard.ID)<<restBits | s.resting
+	e.Beats = append(e.Beats, s.restingBeat)
+	return false
+}
+
+func (s *stream) checkListing(ledAt machine.Instant) {
 	b, told := s.beat(), s.restingBeat
 	b.Rest, b.LedAt, b.Starved = told.Rest, told.LedAt, told.Starved
-	if !proto.Equal(b, told) {
+	if !proto.Equal(b, told) || ledAt == 0 || !s.shard.Status().Leading || s.takingOver {
 		panic(fmt.Sprintf("an invariant is violated: a stream came to rest with the beat %v, and would now send %v", told, b))
 	}
-}
-
-// hearResting takes the beats that an envelope repeats.
-func (p *peer) hearResting(e *mirrorpb.Envelope, sent dating, echo machine.Instant) {
-	mr := p.mirror
-	now, probedAt := mr.m.Now(), sent.decode(&mirrorpb.LagProbe{At: e.RestingLedAt}).at
-	for _, entry := range e.Resting {
-		s := mr.stream(uint32(entry >> restBits))
-		if s == nil || s.peer != p || s.peerRestingBeat.GetRest() != entry%(1<<restBits) || s.peerRestingBeat == nil {
-			continue
-		}
-		b := s.peerRestingBeat
-		b.LedAt = e.RestingLedAt
-		if s.hasTakenIt {
-			s.hearAgain(b, now, probedAt, echo)
-		} else {
-			s.hearBeat(b, sent)
-			s.hearEcho(echo)
-		}
-	}
-}
-
-// hearAgain does all that hearBeat would, for a beat that has changed nothing before.
-func (s *stream) hearAgain(b *mirrorpb.Beat, now, probedAt, echo machine.Instant) {
-	s.heard, s.peerLedAt = now, probedAt
-	s.hearLagProbe(lagProbe{b.OutboxIncarnation, b.OutboxEnd, probedAt})
-	if echo > s.roundTrip.began {
-		s.roundTrip = roundTrip{began: echo, ended: now}
-	}
-}
-
-// noteBeat comes before a beat is acted on. One that tells a resting stream anything stirs it.
-func (s *stream) noteBeat(b *mirrorpb.Beat) {
-	if b.Rest != 0 {
-		s.peerRestingBeat = b
-	}
-	if s.resting == 0 {
-		return
-	}
-	a := s.shard.ShardState()
-	same := b.Term == a.Term && b.Open && b.OutboxEnd == a.Inbox.End && b.InboxEnd == a.Outbox.End &&
-		b.InboxKey == s.peerShardInboxKey && a.Outbox.Has(b.InboxIncarnation, b.InboxEnd)
-	if !same || len(b.Batches) > 0 || b.Gap != nil || b.Starved || b.Holding || b.Queued {
-		s.lagProbes.stir()
-		return
-	}
-	s.hasTakenIt = b == s.peerRestingBeat
 }

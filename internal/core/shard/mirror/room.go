@@ -72,7 +72,7 @@ func (mr *Mirror) keepRoomForHeal(streams []*stream, lent int64) {
 func (s *stream) retention() time.Duration {
 	mr := s.mirror
 	waits := func(s *stream) bool { return s.holding() && s.awaitsRoom() }
-	if mr.rejoinNeedsRoom() || slices.ContainsFunc(mr.streams, waits) {
+	if mr.rejoinNeedsRoom() || slices.ContainsFunc(mr.restless(), waits) {
 		return 0
 	}
 	if s.shard.Level() < release.Rolling {

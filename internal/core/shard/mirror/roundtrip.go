@@ -20,5 +20,10 @@ func (s *stream) hearEcho(echo machine.Instant) {
 // a tenant that is handed over in that second has no writer until the link heals.
 func (mr *Mirror) ProvedSince(id uint32, since machine.Instant) bool {
 	s := mr.stream(id)
-	return s != nil && s.flowing() && s.roundTrip.began > since && mr.m.Now().Sub(s.roundTrip.ended) < roundTripLasts
+	if s == nil {
+		return false
+	}
+	mr.beEager()
+	s.followChorus()
+	return s.flowing() && s.roundTrip.began > since && mr.m.Now().Sub(s.roundTrip.ended) < roundTripLasts
 }

@@ -138,10 +138,7 @@ func (mr *Mirror) Handicap(id replica.GroupID) uint32 {
 func (mr *Mirror) Alarms() (alarms []string) {
 	alarms = slices.Concat(mr.seedRoomAlarms(), mr.backlogAlarms(), mr.rejoinAlarms())
 	stalled := map[string][]uint32{}
-	for _, s := range mr.streams {
-		if s.resting != 0 {
-			continue
-		}
+	for _, s := range mr.restless() {
 		alarms = append(alarms, s.standInAlarms()...)
 		alarms = append(alarms, s.grantAlarms()...)
 		alarms = append(alarms, s.emptyAlarms()...)

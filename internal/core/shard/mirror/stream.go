@@ -27,6 +27,7 @@ type stream struct {
 
 	// The peer shard.
 	peer                 *peer
+	place                int // among the peer's streams
 	heard, greeted       machine.Instant
 	peerShardRaftTerm    uint64
 	peerShardIncarnation uint64
@@ -59,6 +60,7 @@ type stream struct {
 	parcels
 	rest
 	sweep sweep
+	singer
 }
 
 // posture is the part of a shard state whose change starts everything afresh.
@@ -87,8 +89,8 @@ func newStream(mr *Mirror, sh *shard.Shard) *stream {
 
 func (s *stream) end() {
 	s.ended = true
-	s.lagProbes.stream = nil
 	s.attach(nil)
+	s.lagProbes.stream = nil
 	s.drop()
 }
 
@@ -102,17 +104,26 @@ func (s *stream) drop() {
 }
 
 func (s *stream) attach(p *peer) {
-	if s.peer != nil {
-		s.peer.streams = slices.DeleteFunc(s.peer.streams, func(other *stream) bool { return other == s })
+	s.endRest()
+	if old := s.peer; old != nil {
+		// The last takes its place, so that the others keep theirs.
+		last := len(old.streams) - 1
+		old.streams[s.place], old.listings[s.place] = old.streams[last], old.listings[last]
+		old.streams[s.place].place = s.place
+		old.streams, old.listings = slices.Delete(old.streams, last, last+1), old.listings[:last]
 	}
 	s.peer, s.introduced = p, false
 	s.peerRestingBeat = nil
 	if p != nil {
-		p.streams = append(p.streams, s)
+		s.place = len(p.streams)
+		p.streams, p.listings = append(p.streams, s), append(p.listings, listing{})
 	}
 }
 
 func (s *stream) heardWithin(d time.Duration) bool {
+	if s.inChorus {
+		s.heard = max(s.heard, s.peer.chorus.heard)
+	}
 	return s.peer != nil && s.m.Now().Sub(s.heard) < d
 }
 

@@ -18,10 +18,8 @@ func (mr *Mirror) Waits() (waits []*pb.Wait) {
 		detail := "shard %d is damaged on all its replicas in HERE, and OTHER %s. Start either region on sounder disks"
 		waits = append(waits, mr.wait(id, pb.WaitDamaged, fmt.Sprintf(detail, id, trouble)))
 	}
-	for _, s := range mr.streams {
-		if s.resting == 0 {
-			waits = append(waits, s.waits()...)
-		}
+	for _, s := range mr.restless() {
+		waits = append(waits, s.waits()...)
 	}
 	return waits
 }

@@ -300,7 +300,9 @@ type Survey struct {
 	// Of the whole region, not only of the node that is asked.
 	Region bool `protobuf:"varint,1,opt,name=region,proto3" json:"region,omitempty"`
 	// The answer need have nothing but its fields rescuing and keeping.
-	OnlyRescuing  bool `protobuf:"varint,2,opt,name=only_rescuing,json=onlyRescuing,proto3" json:"only_rescuing,omitempty"`
+	OnlyRescuing bool `protobuf:"varint,2,opt,name=only_rescuing,json=onlyRescuing,proto3" json:"only_rescuing,omitempty"`
+	// The answer may sum up its plain shards, and leave out followers that rest. From feature level 4.
+	Brief         bool `protobuf:"varint,3,opt,name=brief,proto3" json:"brief,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -349,6 +351,74 @@ func (x *Survey) GetOnlyRescuing() bool {
 	return false
 }
 
+func (x *Survey) GetBrief() bool {
+	if x != nil {
+		return x.Brief
+	}
+	return false
+}
+
+// Summary stands for the reports of a node's plain shards. See status/summary.go.
+type Summary struct {
+	state         protoimpl.MessageState  `protogen:"open.v1"`
+	Shards        []uint32                `protobuf:"varint,1,rep,packed,name=shards,proto3" json:"shards,omitempty"`
+	RaftTerms     []uint64                `protobuf:"varint,2,rep,packed,name=raft_terms,json=raftTerms,proto3" json:"raft_terms,omitempty"`
+	Sum           *homeportv1.ShardStatus `protobuf:"bytes,3,opt,name=sum,proto3" json:"sum,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Summary) Reset() {
+	*x = Summary{}
+	mi := &file_internal_core_frontdoor_router_routerpb_router_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Summary) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Summary) ProtoMessage() {}
+
+func (x *Summary) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_frontdoor_router_routerpb_router_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Summary.ProtoReflect.Descriptor instead.
+func (*Summary) Descriptor() ([]byte, []int) {
+	return file_internal_core_frontdoor_router_routerpb_router_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Summary) GetShards() []uint32 {
+	if x != nil {
+		return x.Shards
+	}
+	return nil
+}
+
+func (x *Summary) GetRaftTerms() []uint64 {
+	if x != nil {
+		return x.RaftTerms
+	}
+	return nil
+}
+
+func (x *Summary) GetSum() *homeportv1.ShardStatus {
+	if x != nil {
+		return x.Sum
+	}
+	return nil
+}
+
 type Answer struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Response *homeportv1.Response   `protobuf:"bytes,1,opt,name=response,proto3" json:"response,omitempty"`
@@ -361,7 +431,10 @@ type Answer struct {
 	// Of a move's dry run: the last order that the shard has carried out.
 	LastOrder uint64 `protobuf:"fixed64,39,opt,name=last_order,json=lastOrder,proto3" json:"last_order,omitempty"`
 	// Of a survey: the replicas that are ready, and the node's traffic.
-	Shards         []*homeportv1.ShardStatus `protobuf:"bytes,4,rep,name=shards,proto3" json:"shards,omitempty"`
+	Shards    []*homeportv1.ShardStatus `protobuf:"bytes,4,rep,name=shards,proto3" json:"shards,omitempty"`
+	Summaries []*Summary                `protobuf:"bytes,1920,rep,name=summaries,proto3" json:"summaries,omitempty"`
+	// Some resting followers were left out.
+	Abridged       bool                      `protobuf:"varint,1921,opt,name=abridged,proto3" json:"abridged,omitempty"`
 	Traffic        []*homeportv1.NodeTraffic `protobuf:"bytes,5,rep,name=traffic,proto3" json:"traffic,omitempty"`
 	Alarms         []string                  `protobuf:"bytes,6,rep,name=alarms,proto3" json:"alarms,omitempty"`
 	Waits          []*homeportv1.Wait        `protobuf:"bytes,580,rep,name=waits,proto3" json:"waits,omitempty"`
@@ -397,7 +470,7 @@ type Answer struct {
 
 func (x *Answer) Reset() {
 	*x = Answer{}
-	mi := &file_internal_core_frontdoor_router_routerpb_router_proto_msgTypes[2]
+	mi := &file_internal_core_frontdoor_router_routerpb_router_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -409,7 +482,7 @@ func (x *Answer) String() string {
 func (*Answer) ProtoMessage() {}
 
 func (x *Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_frontdoor_router_routerpb_router_proto_msgTypes[2]
+	mi := &file_internal_core_frontdoor_router_routerpb_router_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -422,7 +495,7 @@ func (x *Answer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answer.ProtoReflect.Descriptor instead.
 func (*Answer) Descriptor() ([]byte, []int) {
-	return file_internal_core_frontdoor_router_routerpb_router_proto_rawDescGZIP(), []int{2}
+	return file_internal_core_frontdoor_router_routerpb_router_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Answer) GetResponse() *homeportv1.Response {
@@ -465,6 +538,20 @@ func (x *Answer) GetShards() []*homeportv1.ShardStatus {
 		return x.Shards
 	}
 	return nil
+}
+
+func (x *Answer) GetSummaries() []*Summary {
+	if x != nil {
+		return x.Summaries
+	}
+	return nil
+}
+
+func (x *Answer) GetAbridged() bool {
+	if x != nil {
+		return x.Abridged
+	}
+	return false
 }
 
 func (x *Answer) GetTraffic() []*homeportv1.NodeTraffic {
@@ -602,7 +689,7 @@ type Delivery struct {
 
 func (x *Delivery) Reset() {
 	*x = Delivery{}
-	mi := &file_internal_core_frontdoor_router_routerpb_router_proto_msgTypes[3]
+	mi := &file_internal_core_frontdoor_router_routerpb_router_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -614,7 +701,7 @@ func (x *Delivery) String() string {
 func (*Delivery) ProtoMessage() {}
 
 func (x *Delivery) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_frontdoor_router_routerpb_router_proto_msgTypes[3]
+	mi := &file_internal_core_frontdoor_router_routerpb_router_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -627,7 +714,7 @@ func (x *Delivery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Delivery.ProtoReflect.Descriptor instead.
 func (*Delivery) Descriptor() ([]byte, []int) {
-	return file_internal_core_frontdoor_router_routerpb_router_proto_rawDescGZIP(), []int{3}
+	return file_internal_core_frontdoor_router_routerpb_router_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Delivery) GetTerm() uint64 {
@@ -691,10 +778,16 @@ const file_internal_core_frontdoor_router_routerpb_router_proto_rawDesc = "" +
 	"\x04word\x18\xc4\x04 \x01(\v2\x19.homeport.v1.VouchRequestH\x00R\x04word\x129\n" +
 	"\bdeletion\x18\xbc\x05 \x01(\v2\x1a.homeport.v1.DeletionQueryH\x00R\bdeletion\x128\n" +
 	"\bdelivery\x18\x8c\x06 \x01(\v2\x19.homeport.router.DeliveryH\x00R\bdeliveryB\x06\n" +
-	"\x04body\"E\n" +
+	"\x04body\"[\n" +
 	"\x06Survey\x12\x16\n" +
 	"\x06region\x18\x01 \x01(\bR\x06region\x12#\n" +
-	"\ronly_rescuing\x18\x02 \x01(\bR\fonlyRescuing\"\xea\x05\n" +
+	"\ronly_rescuing\x18\x02 \x01(\bR\fonlyRescuing\x12\x14\n" +
+	"\x05brief\x18\x03 \x01(\bR\x05brief\"l\n" +
+	"\aSummary\x12\x16\n" +
+	"\x06shards\x18\x01 \x03(\rR\x06shards\x12\x1d\n" +
+	"\n" +
+	"raft_terms\x18\x02 \x03(\x04R\traftTerms\x12*\n" +
+	"\x03sum\x18\x03 \x01(\v2\x18.homeport.v1.ShardStatusR\x03sum\"\xc0\x06\n" +
 	"\x06Answer\x121\n" +
 	"\bresponse\x18\x01 \x01(\v2\x15.homeport.v1.ResponseR\bresponse\x12\x1a\n" +
 	"\bdeclined\x18\x02 \x01(\bR\bdeclined\x12\x18\n" +
@@ -703,7 +796,9 @@ const file_internal_core_frontdoor_router_routerpb_router_proto_rawDesc = "" +
 	"shard_term\x18& \x01(\x04R\tshardTerm\x12\x1d\n" +
 	"\n" +
 	"last_order\x18' \x01(\x06R\tlastOrder\x120\n" +
-	"\x06shards\x18\x04 \x03(\v2\x18.homeport.v1.ShardStatusR\x06shards\x122\n" +
+	"\x06shards\x18\x04 \x03(\v2\x18.homeport.v1.ShardStatusR\x06shards\x127\n" +
+	"\tsummaries\x18\x80\x0f \x03(\v2\x18.homeport.router.SummaryR\tsummaries\x12\x1b\n" +
+	"\babridged\x18\x81\x0f \x01(\bR\babridged\x122\n" +
 	"\atraffic\x18\x05 \x03(\v2\x18.homeport.v1.NodeTrafficR\atraffic\x12\x16\n" +
 	"\x06alarms\x18\x06 \x03(\tR\x06alarms\x12(\n" +
 	"\x05waits\x18\xc4\x04 \x03(\v2\x11.homeport.v1.WaitR\x05waits\x12'\n" +
@@ -744,39 +839,42 @@ func file_internal_core_frontdoor_router_routerpb_router_proto_rawDescGZIP() []b
 	return file_internal_core_frontdoor_router_routerpb_router_proto_rawDescData
 }
 
-var file_internal_core_frontdoor_router_routerpb_router_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_internal_core_frontdoor_router_routerpb_router_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_internal_core_frontdoor_router_routerpb_router_proto_goTypes = []any{
 	(*Question)(nil),                 // 0: homeport.router.Question
 	(*Survey)(nil),                   // 1: homeport.router.Survey
-	(*Answer)(nil),                   // 2: homeport.router.Answer
-	(*Delivery)(nil),                 // 3: homeport.router.Delivery
-	(*homeportv1.Request)(nil),       // 4: homeport.v1.Request
-	(*shardpb.Move)(nil),             // 5: homeport.shard.Move
-	(*homeportv1.VouchRequest)(nil),  // 6: homeport.v1.VouchRequest
-	(*homeportv1.DeletionQuery)(nil), // 7: homeport.v1.DeletionQuery
-	(*homeportv1.Response)(nil),      // 8: homeport.v1.Response
+	(*Summary)(nil),                  // 2: homeport.router.Summary
+	(*Answer)(nil),                   // 3: homeport.router.Answer
+	(*Delivery)(nil),                 // 4: homeport.router.Delivery
+	(*homeportv1.Request)(nil),       // 5: homeport.v1.Request
+	(*shardpb.Move)(nil),             // 6: homeport.shard.Move
+	(*homeportv1.VouchRequest)(nil),  // 7: homeport.v1.VouchRequest
+	(*homeportv1.DeletionQuery)(nil), // 8: homeport.v1.DeletionQuery
 	(*homeportv1.ShardStatus)(nil),   // 9: homeport.v1.ShardStatus
-	(*homeportv1.NodeTraffic)(nil),   // 10: homeport.v1.NodeTraffic
-	(*homeportv1.Wait)(nil),          // 11: homeport.v1.Wait
-	(homeportv1.Region)(0),           // 12: homeport.v1.Region
+	(*homeportv1.Response)(nil),      // 10: homeport.v1.Response
+	(*homeportv1.NodeTraffic)(nil),   // 11: homeport.v1.NodeTraffic
+	(*homeportv1.Wait)(nil),          // 12: homeport.v1.Wait
+	(homeportv1.Region)(0),           // 13: homeport.v1.Region
 }
 var file_internal_core_frontdoor_router_routerpb_router_proto_depIdxs = []int32{
-	4,  // 0: homeport.router.Question.request:type_name -> homeport.v1.Request
-	5,  // 1: homeport.router.Question.move:type_name -> homeport.shard.Move
+	5,  // 0: homeport.router.Question.request:type_name -> homeport.v1.Request
+	6,  // 1: homeport.router.Question.move:type_name -> homeport.shard.Move
 	1,  // 2: homeport.router.Question.survey:type_name -> homeport.router.Survey
-	6,  // 3: homeport.router.Question.word:type_name -> homeport.v1.VouchRequest
-	7,  // 4: homeport.router.Question.deletion:type_name -> homeport.v1.DeletionQuery
-	3,  // 5: homeport.router.Question.delivery:type_name -> homeport.router.Delivery
-	8,  // 6: homeport.router.Answer.response:type_name -> homeport.v1.Response
-	9,  // 7: homeport.router.Answer.shards:type_name -> homeport.v1.ShardStatus
-	10, // 8: homeport.router.Answer.traffic:type_name -> homeport.v1.NodeTraffic
-	11, // 9: homeport.router.Answer.waits:type_name -> homeport.v1.Wait
-	12, // 10: homeport.router.Delivery.origin:type_name -> homeport.v1.Region
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	7,  // 3: homeport.router.Question.word:type_name -> homeport.v1.VouchRequest
+	8,  // 4: homeport.router.Question.deletion:type_name -> homeport.v1.DeletionQuery
+	4,  // 5: homeport.router.Question.delivery:type_name -> homeport.router.Delivery
+	9,  // 6: homeport.router.Summary.sum:type_name -> homeport.v1.ShardStatus
+	10, // 7: homeport.router.Answer.response:type_name -> homeport.v1.Response
+	9,  // 8: homeport.router.Answer.shards:type_name -> homeport.v1.ShardStatus
+	2,  // 9: homeport.router.Answer.summaries:type_name -> homeport.router.Summary
+	11, // 10: homeport.router.Answer.traffic:type_name -> homeport.v1.NodeTraffic
+	12, // 11: homeport.router.Answer.waits:type_name -> homeport.v1.Wait
+	13, // 12: homeport.router.Delivery.origin:type_name -> homeport.v1.Region
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_internal_core_frontdoor_router_routerpb_router_proto_init() }
@@ -800,7 +898,7 @@ func file_internal_core_frontdoor_router_routerpb_router_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_core_frontdoor_router_routerpb_router_proto_rawDesc), len(file_internal_core_frontdoor_router_routerpb_router_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   4,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

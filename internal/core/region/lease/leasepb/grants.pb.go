@@ -355,10 +355,12 @@ func (x *Allowance) GetEpochBumps() uint64 {
 type GrantAsk struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Shards []uint32               `protobuf:"varint,1,rep,packed,name=shards,proto3" json:"shards,omitempty"`
-	// One for each that it leads.
+	// One for each that it leads. With an edition, those that rest take turns.
 	Claims []*Claim `protobuf:"bytes,2,rep,name=claims,proto3" json:"claims,omitempty"`
 	// Those whose replicas have yet to compare logs, or are in a history that the node has no grant for.
-	Forming       []uint32 `protobuf:"varint,3,rep,packed,name=forming,proto3" json:"forming,omitempty"`
+	Forming []uint32 `protobuf:"varint,3,rep,packed,name=forming,proto3" json:"forming,omitempty"`
+	// If the node has been told of just these shards: the edition of that answer. See renewal.go.
+	Edition       uint64 `protobuf:"fixed64,4,opt,name=edition,proto3" json:"edition,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -412,6 +414,13 @@ func (x *GrantAsk) GetForming() []uint32 {
 		return x.Forming
 	}
 	return nil
+}
+
+func (x *GrantAsk) GetEdition() uint64 {
+	if x != nil {
+		return x.Edition
+	}
+	return 0
 }
 
 // Claim is a shard's leader's word of its history.
@@ -537,8 +546,12 @@ type Grants struct {
 	// When this directory was last vouched for, on the asker's clock, or zero.
 	VouchedAt int64 `protobuf:"varint,9,opt,name=vouched_at,json=vouchedAt,proto3" json:"vouched_at,omitempty"`
 	// The same for its last decision to take over, and for the first word for the disks in a term.
-	Decision      *TermDate `protobuf:"bytes,10,opt,name=decision,proto3" json:"decision,omitempty"`
-	DisksVouch    *TermDate `protobuf:"bytes,11,opt,name=disks_vouch,json=disksVouch,proto3" json:"disks_vouch,omitempty"`
+	Decision   *TermDate `protobuf:"bytes,10,opt,name=decision,proto3" json:"decision,omitempty"`
+	DisksVouch *TermDate `protobuf:"bytes,11,opt,name=disks_vouch,json=disksVouch,proto3" json:"disks_vouch,omitempty"`
+	// From feature level 4, names all that this answer says but its times and dates.
+	Edition uint64 `protobuf:"fixed64,12,opt,name=edition,proto3" json:"edition,omitempty"`
+	// The ask had that edition too, so the shards are left out.
+	Renews        bool `protobuf:"varint,13,opt,name=renews,proto3" json:"renews,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -648,6 +661,20 @@ func (x *Grants) GetDisksVouch() *TermDate {
 		return x.DisksVouch
 	}
 	return nil
+}
+
+func (x *Grants) GetEdition() uint64 {
+	if x != nil {
+		return x.Edition
+	}
+	return 0
+}
+
+func (x *Grants) GetRenews() bool {
+	if x != nil {
+		return x.Renews
+	}
+	return false
 }
 
 // TermDate is no later than something that happens once in a failover term.
@@ -815,11 +842,12 @@ const file_internal_core_region_lease_leasepb_grants_proto_rawDesc = "" +
 	"\tAllowance\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x1f\n" +
 	"\vepoch_bumps\x18\x02 \x01(\x04R\n" +
-	"epochBumps\"k\n" +
+	"epochBumps\"\x85\x01\n" +
 	"\bGrantAsk\x12\x16\n" +
 	"\x06shards\x18\x01 \x03(\rR\x06shards\x12-\n" +
 	"\x06claims\x18\x02 \x03(\v2\x15.homeport.lease.ClaimR\x06claims\x12\x18\n" +
-	"\aforming\x18\x03 \x03(\rR\aforming\"\xbf\x02\n" +
+	"\aforming\x18\x03 \x03(\rR\aforming\x12\x18\n" +
+	"\aedition\x18\x04 \x01(\x06R\aedition\"\xbf\x02\n" +
 	"\x05Claim\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x18\n" +
 	"\ahistory\x18\x02 \x01(\x06R\ahistory\x12.\n" +
@@ -832,7 +860,7 @@ const file_internal_core_region_lease_leasepb_grants_proto_rawDesc = "" +
 	"\x04Kind\x12\v\n" +
 	"\aRUNNING\x10\x00\x12\r\n" +
 	"\tRESTARTED\x10\x01\x12\a\n" +
-	"\x03NEW\x10\x02\"\xc5\x03\n" +
+	"\x03NEW\x10\x02\"\xf7\x03\n" +
 	"\x06Grants\x12\x1c\n" +
 	"\tdirectory\x18\x01 \x01(\x06R\tdirectory\x12\x1c\n" +
 	"\tconfirmed\x18\x02 \x01(\bR\tconfirmed\x12\x1c\n" +
@@ -847,7 +875,9 @@ const file_internal_core_region_lease_leasepb_grants_proto_rawDesc = "" +
 	"\bdecision\x18\n" +
 	" \x01(\v2\x18.homeport.lease.TermDateR\bdecision\x129\n" +
 	"\vdisks_vouch\x18\v \x01(\v2\x18.homeport.lease.TermDateR\n" +
-	"disksVouch\"8\n" +
+	"disksVouch\x12\x18\n" +
+	"\aedition\x18\f \x01(\x06R\aedition\x12\x16\n" +
+	"\x06renews\x18\r \x01(\bR\x06renews\"8\n" +
 	"\bTermDate\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x18\n" +
 	"\ainstant\x18\x02 \x01(\x03R\ainstant\"\xaa\x01\n" +

@@ -114,6 +114,7 @@ func (m *GrantAsk) CloneVT() *GrantAsk {
 		return (*GrantAsk)(nil)
 	}
 	r := new(GrantAsk)
+	r.Edition = m.Edition
 	if rhs := m.Shards; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
@@ -184,6 +185,8 @@ func (m *Grants) CloneVT() *Grants {
 	r.VouchedAt = m.VouchedAt
 	r.Decision = m.Decision.CloneVT()
 	r.DisksVouch = m.DisksVouch.CloneVT()
+	r.Edition = m.Edition
+	r.Renews = m.Renews
 	if rhs := m.Shards; rhs != nil {
 		tmpContainer := make([]*Grant, len(rhs))
 		for k, v := range rhs {
@@ -517,6 +520,12 @@ func (m *GrantAsk) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Edition != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Edition))
+		i--
+		dAtA[i] = 0x21
+	}
 	if len(m.Forming) > 0 {
 		var pksize2 int
 		for _, num := range m.Forming {
@@ -687,6 +696,22 @@ func (m *Grants) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Renews {
+		i--
+		if m.Renews {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x68
+	}
+	if m.Edition != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Edition))
+		i--
+		dAtA[i] = 0x61
 	}
 	if m.DisksVouch != nil {
 		size, err := m.DisksVouch.MarshalToSizedBufferVT(dAtA[:i])
@@ -1027,6 +1052,9 @@ func (m *GrantAsk) SizeVT() (n int) {
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
 	}
+	if m.Edition != 0 {
+		n += 9
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1112,6 +1140,12 @@ func (m *Grants) SizeVT() (n int) {
 	if m.DisksVouch != nil {
 		l = m.DisksVouch.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Edition != 0 {
+		n += 9
+	}
+	if m.Renews {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1871,6 +1905,16 @@ func (m *GrantAsk) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field Forming", wireType)
 			}
+		case 4:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Edition", wireType)
+			}
+			m.Edition = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Edition = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2406,6 +2450,36 @@ func (m *Grants) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 12:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Edition", wireType)
+			}
+			m.Edition = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Edition = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Renews", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Renews = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

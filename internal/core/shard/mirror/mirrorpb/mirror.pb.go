@@ -52,9 +52,11 @@ type Envelope struct {
 	Keeping        []uint32        `protobuf:"varint,714,rep,packed,name=keeping,proto3" json:"keeping,omitempty"`
 	ShortHistories *ShortHistories `protobuf:"bytes,744,opt,name=short_histories,json=shortHistories,proto3" json:"short_histories,omitempty"`
 	// Beats that are sent again, each as its shard times 2^48 plus its rest, and the led_at that all of them now have.
-	// From feature level 4.
-	Resting       []uint64 `protobuf:"fixed64,11,rep,packed,name=resting,proto3" json:"resting,omitempty"`
-	RestingLedAt  int64    `protobuf:"varint,12,opt,name=resting_led_at,json=restingLedAt,proto3" json:"resting_led_at,omitempty"`
+	// A stream keeps its place in the list, with zero while it does not rest. From feature level 4, as is the next.
+	Resting      []uint64 `protobuf:"fixed64,11,rep,packed,name=resting,proto3" json:"resting,omitempty"`
+	RestingLedAt int64    `protobuf:"varint,12,opt,name=resting_led_at,json=restingLedAt,proto3" json:"resting_led_at,omitempty"`
+	// The sender waits for something, and wants beats at every heartbeat.
+	Eager         bool `protobuf:"varint,13,opt,name=eager,proto3" json:"eager,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -206,6 +208,13 @@ func (x *Envelope) GetRestingLedAt() int64 {
 		return x.RestingLedAt
 	}
 	return 0
+}
+
+func (x *Envelope) GetEager() bool {
+	if x != nil {
+		return x.Eager
+	}
+	return false
 }
 
 // ShortHistories asks a peer shard for old epochs, and comes back with them. See short_histories.go.
@@ -848,7 +857,10 @@ func (x *LagProbe) GetAt() int64 {
 
 // LagProbesQuestion asks a node of the same region for its replicas' lag probes.
 type LagProbesQuestion struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Unless parts is zero, the answer has only this part of the replicas, counted from zero. From feature level 4.
+	Part          uint32 `protobuf:"varint,1,opt,name=part,proto3" json:"part,omitempty"`
+	Parts         uint32 `protobuf:"varint,2,opt,name=parts,proto3" json:"parts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -881,6 +893,20 @@ func (x *LagProbesQuestion) ProtoReflect() protoreflect.Message {
 // Deprecated: Use LagProbesQuestion.ProtoReflect.Descriptor instead.
 func (*LagProbesQuestion) Descriptor() ([]byte, []int) {
 	return file_internal_core_shard_mirror_mirrorpb_mirror_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *LagProbesQuestion) GetPart() uint32 {
+	if x != nil {
+		return x.Part
+	}
+	return 0
+}
+
+func (x *LagProbesQuestion) GetParts() uint32 {
+	if x != nil {
+		return x.Parts
+	}
+	return 0
 }
 
 type LagProbesAnswer struct {
@@ -1450,7 +1476,7 @@ var File_internal_core_shard_mirror_mirrorpb_mirror_proto protoreflect.FileDescr
 
 const file_internal_core_shard_mirror_mirrorpb_mirror_proto_rawDesc = "" +
 	"\n" +
-	"0internal/core/shard/mirror/mirrorpb/mirror.proto\x12\x0fhomeport.mirror\x1a-internal/core/shard/ownership/ownership.proto\x1a'internal/core/shard/shardpb/shard.proto\x1a\x19homeportv1/homeport.proto\"\xd1\x04\n" +
+	"0internal/core/shard/mirror/mirrorpb/mirror.proto\x12\x0fhomeport.mirror\x1a-internal/core/shard/ownership/ownership.proto\x1a'internal/core/shard/shardpb/shard.proto\x1a\x19homeportv1/homeport.proto\"\xe7\x04\n" +
 	"\bEnvelope\x12\x14\n" +
 	"\x05clock\x18\x01 \x01(\x03R\x05clock\x12\x1d\n" +
 	"\n" +
@@ -1472,7 +1498,8 @@ const file_internal_core_shard_mirror_mirrorpb_mirror_proto_rawDesc = "" +
 	"\akeeping\x18\xca\x05 \x03(\rR\akeeping\x12I\n" +
 	"\x0fshort_histories\x18\xe8\x05 \x01(\v2\x1f.homeport.mirror.ShortHistoriesR\x0eshortHistories\x12\x18\n" +
 	"\aresting\x18\v \x03(\x06R\aresting\x12$\n" +
-	"\x0eresting_led_at\x18\f \x01(\x03R\frestingLedAt\"\xb4\x01\n" +
+	"\x0eresting_led_at\x18\f \x01(\x03R\frestingLedAt\x12\x14\n" +
+	"\x05eager\x18\r \x01(\bR\x05eager\"\xb4\x01\n" +
 	"\x0eShortHistories\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\fR\x04from\x12\x12\n" +
@@ -1532,8 +1559,10 @@ const file_internal_core_shard_mirror_mirrorpb_mirror_proto_rawDesc = "" +
 	"\bLagProbe\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\x04R\x03end\x12\x0e\n" +
-	"\x02at\x18\x03 \x01(\x03R\x02at\"\x13\n" +
-	"\x11LagProbesQuestion\"`\n" +
+	"\x02at\x18\x03 \x01(\x03R\x02at\"=\n" +
+	"\x11LagProbesQuestion\x12\x12\n" +
+	"\x04part\x18\x01 \x01(\rR\x04part\x12\x14\n" +
+	"\x05parts\x18\x02 \x01(\rR\x05parts\"`\n" +
 	"\x0fLagProbesAnswer\x12\x14\n" +
 	"\x05clock\x18\x01 \x01(\x03R\x05clock\x127\n" +
 	"\x06shards\x18\x02 \x03(\v2\x1f.homeport.mirror.ShardLagProbesR\x06shards\"\xae\x01\n" +
