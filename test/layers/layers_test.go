@@ -51,8 +51,8 @@ var rows = [][]string{
 	{"core/frontdoor/quota"},
 	{"index"},
 	{"core/generation", "core/rota", "core/health", "edit", "alarm/cause"},
-	{"core/shard/ownership", "core/storage", "core/region/placement", "machine", "codec", "frames", "limits", "system/quiet", "system/shm", "system/threads"},
-	{"alarm", "core/storage/engine", "proto", "rawjson", "release", "system/userfile", "system/logqueue", "system/usage"},
+	{"core/shard/ownership", "core/storage", "core/region/placement", "machine", "codec", "frames", "limits", "system/shm", "system/threads"},
+	{"alarm", "core/storage/engine", "proto", "rawjson", "release", "system/userfile", "system/logqueue", "system/usage", "system/quiet"},
 	{"core/storage/durable", "system/osfs", "system/cores", "system/aio"},
 	{"vfs", "selfcheck", "system/cpucache"},
 }

@@ -12,11 +12,12 @@ import (
 // mayBeRaw lists the system calls that may pass Go's scheduler by. One that waited would hold up every goroutine at the
 // next collection. Any call on a file of the disk can wait, whatever its flags.
 var mayBeRaw = map[string][]string{
-	"system/clock/clock_linux.go":   {"unix.SYS_CLOCK_GETTIME", "unix.SYS_TIMERFD_SETTIME"},
-	"system/quiet/sleeper_linux.go": {"unix.SYS_TIMERFD_SETTIME"},
-	"system/quiet/calls_linux.go":   {"syscall.SYS_READ", "syscall.SYS_WRITE"}, // on descriptors of Go's poller
-	"system/aio/aio_linux.go":       {"unix.SYS_IO_GETEVENTS"},                 // with a timeout of zero
-	"system/osfs/wait_linux.go":     {"call"},                                  // which tells the scheduler itself
+	"system/clock/clock_linux.go":     {"unix.SYS_CLOCK_GETTIME", "unix.SYS_TIMERFD_SETTIME"},
+	"system/quiet/sleeper_linux.go":   {"unix.SYS_TIMERFD_SETTIME"},
+	"system/quiet/calls_linux.go":     {"syscall.SYS_READ", "syscall.SYS_WRITE"}, // on descriptors of Go's poller
+	"system/aio/aio_linux.go":         {"unix.SYS_IO_GETEVENTS"},                 // with a timeout of zero
+	"system/threads/monitor_linux.go": {"unix.SYS_PRCTL"},                        // to set the timer slack
+	"system/osfs/wait_linux.go":       {"call"},                                  // which tells the scheduler itself
 }
 
 func TestOnlyCallsThatCannotWaitAreRaw(t *testing.T) {
