@@ -6,7 +6,9 @@
 
 **Fix.** A replay that overrides leaves marks, and no condition of a commit with an add holds on those. See [the decision](../decisions/no-add-rests-on-an-override.md).
 
-**Left.** An override from before an upgrade from 0.3.0 is finished leaves no mark, so an `if` can still rest on it.
+**Before the upgrade.** An override leaves no mark until an upgrade from 0.3.0 is finished. So for a write from before then, any replay counts as one: its `if`, `*` or `if_none_match` fails on what a replay has set (`restsOnRemake`). Some sound commits are refused for that.
+
+**Left.** For such a write an ETag goes by its own record alone. It can match a commit that was itself replayed on an unmarked override of another record.
 
 **Test.** `test/stories/ledger/forced_chains_test.go`.
 

@@ -6,7 +6,7 @@
 
 **Fix.** It rises by 10,000 with each millisecond, which is more than a tenant can take.
 
-**Left.** The date is that of the machine which restores. One whose calendar is behind an earlier restore's can still give that one's numbers.
+**Later.** A machine whose calendar was behind, or a backup that was dated ahead, still gave one number again. A restore now goes by the later of its machine's calendar and a node's, and does not wait for a backup's date (`restoresAbove`).
 
 **Test.** `TestARestorePassesOneOfAMomentBefore`.
 

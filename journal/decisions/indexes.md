@@ -64,5 +64,5 @@ Those runs came before background work began to follow a cell's spare cores. The
 - A query and a build fetch their records from the disk together, as lists do. No cold index has been timed.
 - A write over a lost record holds its shard for as long as the scan of the tenant's indexes takes.
 - An entry with rows that all three replicas lose cannot be rebuilt from its command, as a plain one may be. It takes the way of any other lost entry.
-- After rival takeovers, an index that the loser dropped alone is back, and a tenant that it created alone is replayed without its indexes.
+- After rival takeovers, a tenant that the loser created alone is replayed without its indexes.
 - A definition that only lost disks had is not recovered from them. That takes a survivor that defined it alone, or the loss of both regions.

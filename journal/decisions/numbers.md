@@ -37,7 +37,7 @@ The counts are a table of their own, and the entry carries their old and new val
 |---|---|---|
 | 1000002, 1000011 and others | After a false word both regions created one tenant, and each began at 1. A replay would have put two orders with one number into the winner | The write records its tenant's first epoch. Its replay into any other is refused, with the conflict `guard` |
 | 2001000002 | A leader was cut off with an uncommitted order, and its successor gave the same number in the same epoch. When the successor's disks were lost, the old leader's order was filed with that number | A replay is refused too if the tenant's own order went on under the write's epoch |
-| 17000019 | The same, but the successor's order was lost before it had crossed the link. The old leader's was then replayed with the number that the lost one's buyer had seen | Nothing. No disk that is left tells of the lost order, or that the other was never acknowledged. The checker allows just this |
+| 17000019 | The same, but the successor's order was lost before it had crossed the link. The old leader's was then replayed with the number that the lost one's buyer had seen | [A replay is refused](../bugs/1801-a-replay-gave-a-lost-orders-number.md) if only one disk had the write. At first the checker excused it |
 | 11000013 | After more moves than a tenant's history holds, its first number had a gap | A shard that has never had a takeover or a bump needs no history |
 
 ## What it costs
@@ -48,7 +48,12 @@ It was not profiled. The likely causes are those of any commit that is worked ou
 
 ## Where it ends
 
-- **Where one epoch has two writers, so may a number.** That takes a false word, or an uncommitted write that outlives the disks of its successor. If the other write stands, the replay of this one is refused. So the two never both stand, but both buyers may have been told.
+- **No design can** do these three, while numbers start at 1, rise by one through elections, and are given in a cut. In each, every machine that is asked sees just what it sees in a run where that number is the only right answer.
+  - *Two writers on a false word,* in one epoch: copies of a region count on from one state. The loser's replay is refused if the winner wrote under that epoch.
+  - *Rivals that each create the tenant* each begin at 1, as they must if the other never heard of it. The loser's replay is refused.
+  - *An uncommitted write that outlives its successor's disks, with no takeover.* It may have been acknowledged by those very disks, so it must come into force with its number. A shift at each election would part the two, and leave a gap at each node's crash.
+- **A restore rests on a date.** If both its machine's calendar and the node's are wrong, it may go on near an earlier restore.
+- **A write that is salvaged from three damaged replicas** keeps its numbers, and its replay is not checked against rivals'.
 - **A later bump passes only eight forgotten epochs,** and a forgotten takeover from old records has 10,000 more. Dates use up the 53 bits, so a generation cannot be worth more. The forgotten numbers then lie far ahead, and are met only if a later shift and count add up to exactly one of them. The step is a golden part of a generation so that small counts of the two never coincide.
 - **After 32 moves with no number between them,** in a shard that has had a takeover, there is a gap.
 - **A power loss leaves a gap of 10¹³** in every tenant, since the first epoch bump is worth that. Counting it as an ordinary generation would give shorter numbers, but would pass only eight epochs in the one state that most clusters are in.

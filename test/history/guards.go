@@ -202,7 +202,7 @@ func (k stockKeeper) force(w *write, at stockAt, forced map[string]version) {
 func (k stockKeeper) checkForecast(w *write, o outlook, surelyWritten bool) {
 	switch says, key := w.item.Conflict, w.item.ConflictKey; {
 	case says == pb.StrandedConflict_STRANDED_CONFLICT_GUARD:
-		if strings.Contains(w.item.ForceRefusal, "number") && len(k.creations) == 0 && !k.disksLostSince(0) {
+		if heldByItsNumber(w.item) && len(k.creations) == 0 && !k.disksLostSince(0) && !k.mayHaveBeenOnOneDisk(w) {
 			k.violate(ruleNumbers, "an item cannot be replayed for its number, which nothing else can have", w.item)
 		}
 		if key != "" && !k.inUniqueIndex(key) && (o.inTurn == pass || o.first && o.now == pass) {

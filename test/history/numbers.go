@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"strings"
 
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
@@ -70,17 +71,22 @@ func withoutNumbers(ops []*pb.Op) (bare []*pb.Op) {
 	return bare
 }
 
+// taker is an operation of a write that has a number.
+type taker struct {
+	*write
+	op int
+	// givenTo is the write itself, or the one that it replays.
+	givenTo *write
+}
+
+// untold reports whether it is no replay, and no client has been told of it.
+func (t taker) untold() bool { return t.givenTo == t.write && t.firstAck() == nil }
+
 // checkNumbers demands that no number goes to two orders, whatever became of them, and that a replay keeps its own.
 func (k stockKeeper) checkNumbers() {
 	type number struct {
 		sequence string
 		value    uint64
-	}
-	type taker struct {
-		*write
-		op int
-		// givenTo is the write itself, or the one that it replays.
-		givenTo *write
 	}
 	takers := map[number][]taker{}
 	for _, w := range k.writes {
@@ -98,17 +104,18 @@ func (k stockKeeper) checkNumbers() {
 			if n.value == 0 || n.value >= 1<<53 {
 				k.violate(ruleNumbers, fmt.Sprint("a next was given ", n.value), w)
 			}
+			second := taker{w, i, cmp.Or(original, w)}
 			for _, first := range takers[n] {
 				sameOrder := first.op == i && contentOf(first.ops) == contentOf(w.ops)
 				inOneOrder := first.line == w.line && w.line != nil
 				if (original != nil && first.fate != lost || first.givenTo != first.write && w.fate != lost) && !k.rivalMayFollow(0) {
 					inOneOrder = true
 				}
-				if !sameOrder && (inOneOrder || !k.mayShareNumbers(first.givenTo, cmp.Or(original, w))) {
+				if !sameOrder && (inOneOrder || !k.mayShareNumbers(first, second)) {
 					k.violate(ruleNumbers, fmt.Sprint("number ", n.value, " of ", n.sequence, " was given twice"), first.write, w)
 				}
 			}
-			takers[n] = append(takers[n], taker{w, i, cmp.Or(original, w)})
+			takers[n] = append(takers[n], second)
 		}
 	}
 }
@@ -122,7 +129,8 @@ func (k stockKeeper) checkKept(original, replay *write) {
 
 // mayShareNumbers reports whether two writes are of tenants that rivals each created, or of two histories that wrote
 // under one epoch.
-func (k stockKeeper) mayShareNumbers(a, b *write) bool {
+func (k stockKeeper) mayShareNumbers(first, second taker) bool {
+	a, b := first.givenTo, second.givenTo
 	since := min(a.sent, b.sent)
 	ofUndoneTenant := k.mayBeOfUndoneCreation(a) || k.mayBeOfUndoneCreation(b)
 	createdTwice := len(k.creations) > 0 && (k.rivalMayFollow(0) || k.disksLostSince(0)) || k.disksLostSince(0) && (a.fate == lost || b.fate == lost)
@@ -131,8 +139,19 @@ func (k stockKeeper) mayShareNumbers(a, b *write) bool {
 	}
 	falseWord := k.vouchedForOldDisks(writerOf(a.epoch), since, forever) || k.during(FalseWord, since, forever) != nil
 	// A leader that was cut off may keep a write that it never acknowledged, if its successor's disks are then lost.
-	untold := (a.firstAck() == nil || b.firstAck() == nil) && k.disksLostIn(writerOf(a.epoch), since)
+	// That write may come into force, or into the ledger. It must not be replayed.
+	untold := (first.untold() || second.untold()) && k.disksLostIn(writerOf(a.epoch), since)
 	return a.epoch == b.epoch && (falseWord || untold)
+}
+
+func heldByItsNumber(item *pb.StrandedWrite) bool {
+	return strings.Contains(item.ForceRefusal, "number")
+}
+
+// mayHaveBeenOnOneDisk reports whether an item is refused for its number, was never acknowledged, and is of a log that
+// restarted on disks which might have been old.
+func (t *tenant) mayHaveBeenOnOneDisk(w *write) bool {
+	return heldByItsNumber(w.item) && w.firstAck() == nil && t.lossListed(writerOf(w.epoch))
 }
 
 // checkNoGaps demands that each sequence of the surviving writes begins at 1 and rises by one, unless the tenant's

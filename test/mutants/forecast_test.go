@@ -9,6 +9,8 @@ func inShard(test string) catcher { return catcher{"internal/core/shard", test} 
 
 // forecastMutants are in what force may do, and in what an item's conflict says of that.
 var forecastMutants = []mutant{
+	oneEdit("ledger: trust the replays from before the upgrade", "shard/rules/ledger_overrides.go",
+		`item.Write.By == ""`, `item == nil`, catcher{"test/stories/ledger", "TestNoIfRestsOnAnOverrideFromBeforeTheUpgrade"}),
 	oneEdit("force an add beneath a condition that fails",
 		"shard/rules/ledger_rework.go", "if !op.Check && !guardsAdd {", "if !op.Check {", randomLedgers),
 	oneEdit("let an add's condition rest on an override",

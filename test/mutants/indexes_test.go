@@ -3,6 +3,10 @@ package mutants
 func indexStory(name string) catcher { return catcher{"test/stories/indexes", name} }
 
 var indexMutants = []mutant{
+	oneEdit("index: restore what the winner has since dropped", "shard/apply/indexes_steps.go",
+		"max(held.GetAskedIn(), droppedIn)", "max(held.GetAskedIn(), droppedIn*0)", lastWordOnAnIndex),
+	oneEdit("index: drop what the winner has since been asked for", "shard/apply/indexes_steps.go",
+		"was.AskedIn < term && ", "false && ", lastWordOnAnIndex),
 	oneEdit("indexes: leave the row of a record's old values",
 		"shard/apply/indexes.go", "if was[i] != nil {", "if false {",
 		catcher{"test/simulation", "TestSeedsWithIndexes"}),
@@ -45,3 +49,5 @@ var indexMutants = []mutant{
 }
 
 func init() { mutants = append(mutants, indexMutants...) }
+
+var lastWordOnAnIndex = catcher{"test/stories/indexes", "TestAfterRivalTakeoversTheLastWordOnEachIndexStands"}

@@ -5,6 +5,7 @@ const orderingStories = "test/stories/ordering"
 var (
 	orderingSeeds  = catcher{"test/simulation", "TestSeedsWithOrdering"}
 	strandedNumber = catcher{orderingStories, "TestAStrandedOrderKeepsANumberThatNobodyElseGets"}
+	unsharedOrder  = catcher{orderingStories, "TestAnOrderThatOnlyOneDiskHadIsNotReplayed"}
 )
 
 // orderingMutants are in reads of the latest write, snapshots and numbers.
@@ -72,6 +73,11 @@ var orderingMutants = []mutant{
 		[]edit{{"shard/rules/numbers.go", "return from != 0", "return false"}},
 		catcher{orderingStories, "TestANumberOfARivalsTenantIsNotReplayed"},
 	},
+	oneEdit("replay a number that a lost write may have had", "shard/rules/numbers.go",
+		"r.UnsharedAfter < at && ", "false && ", unsharedOrder),
+	oneEdit("count one disk as most", "raft/replica/picture.go", "reached[(len(reached)-1)/2]", "reached[len(reached)-1]", unsharedOrder),
+	oneEdit("restore sequences by this machine's calendar alone", inArchive+"numbers.go",
+		"now := max(here, there)", "now := here", catcher{"internal/operate/archive", "TestARestoreWithAWrongCalendarPassesAnEarlierOne"}),
 	{
 		"restore sequences where their backup left them",
 		[]edit{{"shard/numbering/numbering.go", "max(highest, taken) + (now - min(now, taken))", "highest + (now-taken)*0"}},

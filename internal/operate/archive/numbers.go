@@ -23,15 +23,17 @@ func (t *restoration) passNumbers(ctx context.Context) error {
 	if inPlace {
 		return nil
 	}
-	now := max(time.Now().UnixMilli(), taken)
-	if refusal := generation.CheckDate(now); refusal != nil {
-		return fmt.Errorf("its sequences go on by the date: %w", refusal)
+	ahead, err := t.calendarsDiffer()
+	if err != nil {
+		return fmt.Errorf("its sequences go on by the date, and the cluster's is not known: %w", err)
 	}
-	if present >= numbering.AfterRestore(saved, taken, taken) {
-		now = taken // An earlier restore has passed them, but the other region may not have that yet.
+	now := time.Now()
+	above, err := restoresAbove(saved, present, taken, now.UnixMilli(), now.Add(ahead).UnixMilli())
+	if err != nil {
+		return fmt.Errorf("its sequences go on by the date: %w", err)
 	}
 	// If a takeover stranded this write, the survivor would give the numbers that the restored records have.
-	pass := &pb.Op{Next: &pb.Next{RestoresAbove: numbering.AfterRestore(saved, taken, now)}}
+	pass := &pb.Op{Next: &pb.Next{RestoresAbove: above}}
 	last, err := t.commitTo(ctx, t.tenant, []*pb.Op{pass}, client.Safe())
 	switch {
 	case errors.Is(err, client.ErrConflict) && saved == 0: // The upgrade is not finished.
@@ -41,4 +43,31 @@ func (t *restoration) passNumbers(ctx context.Context) error {
 	}
 	t.token, t.tenant.Epoch = last.Token, last.Epoch
 	return nil
+}
+
+// compareCalendars returns how far a node's is ahead of this machine's.
+func (c Cluster) compareCalendars(ctx context.Context) (time.Duration, error) {
+	page, err := c.Client.Changes(ctx, &pb.ChangesRequest{FromNow: true})
+	return time.Until(time.UnixMilli(page.GetUnixMs())), err
+}
+
+// restoresAbove returns the number that a restored tenant is to pass. It takes the backup's Highest and the tenant's, the
+// backup's date, and the present one by this machine and by a node. A calendar that is behind would give an earlier
+// restore's number again, so the later counts.
+func restoresAbove(saved, present uint64, taken, here, there int64) (uint64, error) {
+	now := max(here, there)
+	if refusal := generation.CheckDate(now); refusal != nil {
+		return 0, refusal
+	}
+	switch {
+	case present >= numbering.AfterRestore(saved, taken, taken):
+		now = taken // An earlier restore has passed them, but the other region may not have that yet.
+	case now >= taken:
+	case numbering.AfterRestore(saved, now, now) > numbering.AfterRestore(0, now, now): // The date would not count.
+		return 0, fmt.Errorf("the backup is dated %s, which neither this machine nor the cluster has reached; set their clocks",
+			generation.FormatDate(taken))
+	default:
+		taken = now
+	}
+	return numbering.AfterRestore(saved, taken, now), nil
 }

@@ -8,6 +8,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -25,6 +26,7 @@ const mostFailures = 100
 // A tenant that the plan saw is never created again.
 func (c Cluster) Restore(ctx context.Context, b *Backup, plan *Plan) (Totals, error) {
 	r := &restorer{writer: c.newWriter(), backup: b, plan: plan, compared: newWindow(heldBytes)}
+	r.calendarsDiffer = sync.OnceValues(func() (time.Duration, error) { return c.compareCalendars(ctx) })
 	err := r.makeRoom(ctx)
 	if err == nil {
 		err = r.pass(ctx, plan.Targets)
@@ -48,6 +50,8 @@ type restorer struct {
 	compared window
 	// onlyFreeing has a pass make no change that takes room.
 	onlyFreeing bool
+	// calendarsDiffer is compareCalendars, which is asked once.
+	calendarsDiffer func() (time.Duration, error)
 
 	mu       sync.Mutex
 	failures []error
@@ -72,6 +76,7 @@ func (r *restorer) makeRoom(ctx context.Context) error {
 	}
 	// A tenant that fails here is tried again in the full pass, which has the last word.
 	freeing := &restorer{writer: r.writer, backup: r.backup, plan: r.plan, compared: r.compared, onlyFreeing: true}
+	freeing.calendarsDiffer = r.calendarsDiffer
 	return freeing.pass(ctx, tight)
 }
 

@@ -2,6 +2,7 @@ package indexes
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -94,6 +95,36 @@ func TestARivalTakeoverKeepsWhatTheFirstSurvivorDefined(t *testing.T) {
 	Equal(c, "the owner", c.Tenant(East, "acme").Owner, East)
 	wantScan(c, "seats")
 	Equal(c, "the indexes", len(c.Tenant(West, "acme").Indexes), 1)
+}
+
+func TestAfterRivalTakeoversTheLastWordOnEachIndexStands(t *testing.T) {
+	c := TwoSitesWithATenantEach(t)
+	seatMany(c, 50)
+	seats := func(name string) *pb.Request { return define(name, false, "/seat") }
+	ask := func(region pb.Region, requests ...*pb.Request) {
+		for _, request := range requests {
+			c.Must(region, request)
+		}
+	}
+	ask(East, seats("dropped"), seats("dropped-and-repeated"), seats("dropped-twice"), seats("replaced"))
+	c.Converge()
+	c.Sever()
+	c.Freeze(East)
+	epochs := c.TakeOverOnADate(West, NewYear(2030), nil)
+	ask(West, drop("dropped"), drop("dropped-and-repeated"), drop("dropped-twice"), seats("defined-and-dropped"))
+	ask(West, drop("replaced"), define("replaced", true, "/seat"))
+	c.Freeze(West)
+	c.TakeOverOnADate(East, NewYear(2030), epochs)
+	ask(East, seats("dropped-and-repeated"), drop("dropped-twice"), drop("defined-and-dropped"))
+	c.Thaw(West)
+	c.Heal()
+	c.Converge()
+	var left []string
+	for _, x := range c.Tenant(West, "acme").Indexes {
+		left = append(left, fmt.Sprint(x.Name, " ", x.Unique))
+	}
+	slices.Sort(left)
+	Equal(c, "the indexes", fmt.Sprint(left), "[dropped-and-repeated false replaced true]")
 }
 
 func TestABuildAndADropGoOnAfterAMove(t *testing.T) {

@@ -77,6 +77,28 @@ func TestAForcedMergeMeetsNoIfOfALaterRestock(t *testing.T) {
 	c.WantRecord("stock", `{"n":2}`)
 }
 
+// No replay leaves a mark of its override until the upgrade is finished.
+func TestNoIfRestsOnAnOverrideFromBeforeTheUpgrade(t *testing.T) {
+	StartBeforeUpgrade(t)
+	for name, pack := range map[string]*pb.Op{
+		"a merge": mergeIntoOrder(`{"status":"packed"}`, ""), "a put": {Key: "order", Value: []byte(`{"status":"packed"}`)},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c, opened := openShop(t)
+			c.Strand("acme", commitInShop(pack), commitInShop(mergeIntoOrderIf(cancelled, `{"/status":"packed"}`), addCrates(1)))
+			c.Insist(West, commitInShop(mergeIntoOrder(cancelled, opened), addCrates(1)), "")
+			c.BringBack(East)
+			items := c.Ledger(West)
+			c.Insist(West, Force(items[0].Id), "")
+			c.Expect(pb.Code_CODE_PRECONDITION_FAILED, West, Force(items[1].Id))
+			c.Upgrade()
+			c.Expect(pb.Code_CODE_PRECONDITION_FAILED, West, Force(items[1].Id))
+			c.Converge()
+			c.WantRecord("stock", `{"n":2}`)
+		})
+	}
+}
+
 func TestForceRestocksNothingWhoseReservationItRefused(t *testing.T) {
 	c, opened := openShop(t)
 	c.Cut()

@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"tidewell.dev/homeport/internal/limits"
+	"tidewell.dev/homeport/internal/machine"
+	"tidewell.dev/homeport/internal/vfs/memfs"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 	. "tidewell.dev/homeport/test/stories"
 )
@@ -158,6 +160,43 @@ func TestANumberStaysBelowWhatADoubleHolds(t *testing.T) {
 	Equal(c, "the last number", lastNumber(c, East, order("a")), limits.HighestNumber)
 	refusal := c.Expect(pb.Code_CODE_PRECONDITION_FAILED, East, order("b")).GetError()
 	Equal(c, "the reason", refusal.Failed[0].Reason, pb.ReasonOverflow)
+}
+
+// A leader that was cut off keeps an order that it never committed, and its successor gives the same number. The
+// successor's disks are lost, so the old leader's order is committed after all, and then stranded.
+func TestAnOrderThatOnlyOneDiskHadIsNotReplayed(t *testing.T) {
+	for name, emptied := range map[string]bool{"empty disks": true, "old disks": false} {
+		t.Run(name, func(t *testing.T) {
+			c := shop(t)
+			leader, others := c.LeaderOf(East, "acme")
+			c.Cut()
+			Equal(c, "the sound order's number", lastNumber(c, East, order("sound")), 1)
+			c.Run(5 * time.Second)
+			cut := c.Blocked
+			c.Blocked = func(from, to machine.Peer) bool { return cut(from, to) || (from == leader.Peer) != (to == leader.Peer) }
+			leader.Core.Submit("test", []*pb.Request{order("uncommitted")}, func(*pb.Response) {})
+			c.Run(100 * time.Millisecond)
+			disks := c.Disks(East)
+			c.Run(5 * time.Second)
+			Equal(c, "the lost order's number", c.DoAt(others[0], order("lost")).GetCommit().GetResults()[1].GetValue(), 2)
+			c.Kill(East)
+			c.AwaitOwner("acme", West)
+
+			for _, n := range others {
+				if emptied {
+					disks[slices.Index(c.Nodes[East], n)] = memfs.NewCrashable()
+				}
+			}
+			c.RestartWith(East, disks)
+			c.Heal()
+			c.Attend()
+			c.Converge()
+			doubted := c.ItemsFor("uncommitted")[0]
+			Equal(c, "its conflict", doubted.Conflict, pb.StrandedConflict_STRANDED_CONFLICT_GUARD)
+			c.Expect(pb.Code_CODE_PRECONDITION_FAILED, West, Force(doubted.Id))
+			c.Must(West, Resolve(c.ItemsFor("sound")[0].Id, false))
+		})
+	}
 }
 
 // On a false word both regions create one tenant, and each begins its sequence at 1.

@@ -217,7 +217,7 @@ func (j *applyJob) take(e *raftpb.Entry, yield func(Entry) bool) bool {
 			j.applied.LineageIndexes = append(slices.Clip(j.applied.LineageIndexes), e.GetIndex())
 			j.applied.UnsettledEnds = nil
 		}
-		return yield(Entry{Restart: restart})
+		return yield(Entry{Restart: restart, Index: e.GetIndex()})
 	} else if nonce := nonceIn(e, kindBranch); nonce != 0 {
 		return yield(Entry{Branch: nonce})
 	} else if v := voidIn(e); v != nil {
@@ -225,7 +225,7 @@ func (j *applyJob) take(e *raftpb.Entry, yield func(Entry) bool) bool {
 	} else if data := e.GetData(); wal.HoldsProposals(data) {
 		settleEnds(j.applied)
 		for d, p := (codec.Decoder{Rest: data[1:]}), (proposalID{index: e.GetIndex()}); len(d.Rest) > 0; p.place++ {
-			if proposal := d.Bytes(); !j.skips(p) && !yield(Entry{Data: proposal}) {
+			if proposal := d.Bytes(); !j.skips(p) && !yield(Entry{Data: proposal, Index: p.index}) {
 				j.failedOn = p
 				return false
 			}

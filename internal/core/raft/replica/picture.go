@@ -97,4 +97,23 @@ func (vf *verifier) answer(node string) *replicapb.Report {
 	return nil
 }
 
+// sharedIndex returns the last index of this replica's log that is committed, or that most voters have reported.
+func (vf *verifier) sharedIndex() uint64 {
+	var reached []uint64
+	for _, node := range vf.membership().GetVoters() {
+		var last position
+		if node == vf.host.name {
+			last = vf.log.last()
+		} else if r := vf.answer(node); r != nil {
+			last = lastOf(r)
+		}
+		if term, err := vf.log.Term(last.index); err != nil || term != last.term {
+			last = position{}
+		}
+		reached = append(reached, last.index)
+	}
+	slices.Sort(reached)
+	return max(vf.log.head.Commit, reached[(len(reached)-1)/2])
+}
+
 func lastOf(r *replicapb.Report) position { return position{r.LastTerm, r.LastIndex} }

@@ -9,6 +9,7 @@ import (
 	"tidewell.dev/homeport/internal/codec"
 	"tidewell.dev/homeport/internal/core/raft/wal"
 	"tidewell.dev/homeport/internal/limits"
+	"tidewell.dev/homeport/internal/release"
 )
 
 // Why a proposal or a barrier is refused.
@@ -26,7 +27,7 @@ const (
 // The first byte of an entry's data says what it is. A new leader's first entry has no data.
 const (
 	kindProposals = wal.KindProposals
-	kindRestart   = 2 // a byte of flags, and the nonce
+	kindRestart   = 2 // a byte of flags, the nonce, and from feature level 4 Restart.Shared
 	kindBranch    = 3 // a nonce
 	kindVoid      = 4 // the index and the place of a proposal
 	kindMarker    = 9 // a nonce; see reassemble.go
@@ -129,8 +130,11 @@ func (pl *pipeline) proposeRestart() {
 	owed := pl.verifier.owed
 	flags := flagIf(owed.whole || owed.lossy, flagWhole) | flagIf(owed.lossy, flagLossy) | flagWide
 	flags |= flagIf(owed.presumed, flagPresumed) | flagListed
-	data := []byte{kindRestart, byte(flags)}
-	pl.lead.restarted = pl.node.Propose(binary.BigEndian.AppendUint64(data, pl.host.m.Random()|1)) == nil
+	data := binary.BigEndian.AppendUint64([]byte{kindRestart, byte(flags)}, pl.host.m.Random()|1)
+	if pl.host.Level() >= release.Rolling {
+		data = binary.BigEndian.AppendUint64(data, pl.verifier.sharedIndex())
+	}
+	pl.lead.restarted = pl.node.Propose(data) == nil
 	pl.lead.branched = pl.lead.branched || pl.lead.restarted
 }
 
@@ -151,10 +155,15 @@ func nonceIn(e *raftpb.Entry, kind byte) (nonce uint64) {
 
 func restartIn(e *raftpb.Entry) *Restart {
 	data := e.GetData()
-	if len(data) != 10 || data[0] != kindRestart {
+	if len(data) != 10 && len(data) != 18 || data[0] != kindRestart {
 		return nil
 	}
+	var shared uint64
+	if len(data) == 18 {
+		shared = binary.BigEndian.Uint64(data[10:])
+	}
 	return &Restart{
+		Shared:   shared,
 		Nonce:    binary.BigEndian.Uint64(data[2:]),
 		Whole:    data[1]&flagWhole != 0,
 		Lossy:    data[1]&flagLossy != 0,

@@ -65,7 +65,9 @@ type StateMachine interface {
 // Entry is a committed entry: a proposal's data, a Restart, a Branch, or news of a reassembly. Data is part of a larger
 // buffer, so copy what is to be kept for long.
 type Entry struct {
-	Data    []byte
+	Data []byte
+	// Index is that of the Raft entry which has the Data, or is the Restart.
+	Index   uint64
 	Restart *Restart
 	// Branch is a random number, not zero. Of any two histories of a shard's group, at least one has a
 	// Branch or a Restart where they part, before any proposal. So a shard can give their entries
@@ -96,6 +98,9 @@ type Restart struct {
 	Unlisted bool
 	// Narrow says that release 0.1.0 proposed it. See restartID.
 	Narrow bool
+	// Shared, unless zero, is the last index that a majority was known to have. If it is Lossy, the entries between that and
+	// the Restart may have been replaced by others, which were acknowledged and are now lost.
+	Shared uint64
 }
 
 // Status is one replica's standing in its group.

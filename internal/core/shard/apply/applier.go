@@ -19,6 +19,7 @@ func (s *Worker) Apply(b storage.Batch, entries iter.Seq[replica.Entry]) error {
 	c.Effects.Reset()
 	for e := range entries {
 		c.beginEntry()
+		c.raftIndex = e.Index
 		end := c.ShardState.Outbox.End
 		switch {
 		case e.Reassembled != 0:

@@ -48,6 +48,7 @@ type CommandContext struct {
 	Scope             *pb.TenantScope
 	by                string
 	stepTenants       int
+	raftIndex         uint64
 
 	DefaultMaxBytes uint64
 	unixMs          int64

@@ -55,5 +55,8 @@ func (c *Change) forEntry(w *rules.Working, made rules.Outcome) rules.Outcome {
 	if slices.ContainsFunc(w.Ops, hasNumber) {
 		made.Asked.NumberedFrom = c.current(w.Tenant).OriginalEpoch()
 	}
+	if made.Numbers != nil {
+		made.Asked.NumberedAt = c.raftIndex
+	}
 	return made
 }

@@ -3,6 +3,7 @@ package apply
 import (
 	"bytes"
 	"cmp"
+	"encoding/binary"
 	"fmt"
 	"slices"
 	"strings"
@@ -52,18 +53,25 @@ func (w *indexWriter) set(c *Change, r *shardpb.SetIndex) Result {
 	case !t.Live():
 		return Refused(NoSuchTenant(r.Tenant))
 	}
-	was := keyspace.IndexNamed(c.IndexesOf(r.Tenant), r.Name)
+	was, term := keyspace.IndexNamed(c.IndexesOf(r.Tenant), r.Name), c.ShardState.Term
+	if r.Definition == nil && c.ShardState.ForkOpen() {
+		c.Set(c.droppedIndexKey(r.Tenant, r.Name), binary.AppendUvarint(nil, term))
+	}
 	switch {
 	case r.Definition == nil && was != nil:
-		w.advance(c, r.Tenant, w.drop(c, r.Tenant, was), r.Step)
+		w.advance(c, r.Tenant, w.drop(c, r.Tenant, was, term), r.Step)
 	case r.Definition != nil && was == nil:
-		x := &shardpb.Index{Name: r.Name, Definition: r.Definition}
+		x := &shardpb.Index{Name: r.Name, Definition: r.Definition, AskedIn: term}
 		if refusal := w.define(c, r.Tenant, x); refusal != nil {
 			return Refused(refusal)
 		}
 		w.advance(c, r.Tenant, x, r.Step)
 	case r.Definition != nil && !index.Same(r.Definition, was.Definition):
 		return Refused(pb.Errorf(pb.Code_CODE_CONFLICT, "the tenant has another index named %q; delete that first, or choose another name", r.Name))
+	case r.Definition != nil && was.AskedIn < term && c.ShardState.ForkOpen(): // The repeat outranks a rival's drop.
+		now := was.CloneVT()
+		now.AskedIn = term
+		w.append(c, r.Tenant, &shardpb.Indexing{Was: was, Now: now, Defines: true}, nil)
 	}
 	// If it is a repeat, the first may still be on its way.
 	answer := Result{Response: pb.DoneResponse(), Offset: c.ShardState.Outbox.End}
@@ -97,28 +105,38 @@ func (w *indexWriter) define(c *Change, tenant string, x *shardpb.Index) *pb.Err
 	return nil
 }
 
-func (w *indexWriter) drop(c *Change, tenant string, was *shardpb.Index) (dropped *shardpb.Index) {
-	dropped = &shardpb.Index{Id: was.Id, Clearing: true}
+func (w *indexWriter) drop(c *Change, tenant string, was *shardpb.Index, askedIn uint64) (dropped *shardpb.Index) {
+	dropped = &shardpb.Index{Id: was.Id, Clearing: true, AskedIn: askedIn}
 	w.append(c, tenant, &shardpb.Indexing{Was: was, Now: dropped, Defines: true}, nil)
 	return dropped
 }
 
 // restore takes the stranded entries, oldest first, by which a survivor had defined or dropped indexes alone. Those were
-// acknowledged, and an operator has since let this region take over in turn. Nothing tells whether such a drop came before
-// or after a definition here, so it drops only what was restored.
+// acknowledged, and an operator has since let this region take over in turn. Each is done again, unless a client has
+// defined or dropped that name here in a later term.
 func (w *indexWriter) restore(c *Change, stranded []*shardpb.Entry) {
 	for _, e := range stranded {
 		t, was, now := c.current(e.Tenant), e.Indexing.Was, e.Indexing.Now
 		if !t.Live() || t.Owner != c.Here || t.Identity() != (keyspace.Identity{FirstHome: e.FirstHome, Creation: e.Creation}) {
 			continue
 		}
-		switch held := keyspace.IndexNamed(c.IndexesOf(e.Tenant), cmp.Or(was, now).Name); {
-		case was == nil && held == nil:
-			_ = w.define(c, e.Tenant, &shardpb.Index{Name: now.Name, Definition: now.Definition, Restored: true}) // It may have too many.
-		case was != nil && held.GetRestored():
-			w.drop(c, e.Tenant, held)
+		name, defines := cmp.Or(was, now).Name, now.Name != ""
+		held := keyspace.IndexNamed(c.IndexesOf(e.Tenant), name)
+		droppedIn, _ := binary.Uvarint(c.Get(c.droppedIndexKey(e.Tenant, name)))
+		if max(held.GetAskedIn(), droppedIn) > now.AskedIn || defines && held != nil && index.Same(held.Definition, now.Definition) {
+			continue
+		}
+		if held != nil {
+			w.drop(c, e.Tenant, held, now.AskedIn)
+		}
+		if defines {
+			_ = w.define(c, e.Tenant, &shardpb.Index{Name: name, Definition: now.Definition, AskedIn: now.AskedIn}) // It may have too many.
 		}
 	}
+}
+
+func (c *Change) droppedIndexKey(tenant, name string) []byte {
+	return c.Named(schema.DroppedIndexes, tenant+"\x00"+name)
 }
 
 func (w *indexWriter) append(c *Change, tenant string, change *shardpb.Indexing, rows *shardpb.IndexRows) {

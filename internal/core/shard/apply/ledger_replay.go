@@ -279,7 +279,7 @@ func (c *Change) outOfOrder(item *shardpb.Item, records [][]byte) *pb.Error {
 
 // workOutAgain returns what the replay of a loaded item writes.
 func (c *Change) workOutAgain(item *shardpb.Item) (rules.Outcome, *pb.Error) {
-	if c.MayShareNumbers(item, c.current(item.Write.Tenant)) {
+	if c.MayShareNumbers(item, c.current(item.Write.Tenant)) || rules.MayHaveLostNumbers(item, c.State.Losses) {
 		return rules.Outcome{}, pb.Errorf(pb.Code_CODE_PRECONDITION_FAILED, "this write's number may have been given to "+
 			"another, by a rival takeover or before a loss of disks; send a commit that resolves it, which takes a new one")
 	}

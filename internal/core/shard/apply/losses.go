@@ -9,6 +9,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"tidewell.dev/homeport/internal/codec"
+	"tidewell.dev/homeport/internal/core/raft/replica"
 	"tidewell.dev/homeport/internal/core/shard/ownership"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 	pb "tidewell.dev/homeport/proto/homeportv1"
@@ -37,13 +38,17 @@ type lossLog struct {
 // noteRestartLoss records that the outbox may have been longer before a restart. The peer shard cannot
 // rule that out: a write is acknowledged before it crosses the link, so the last ones leave no trace there.
 // No command says when the restart was, so the leader dates the record afterwards.
-func (l *lossLog) noteRestartLoss(c *Change, nonce uint64) {
+func (l *lossLog) noteRestartLoss(c *Change, r replica.Restart) {
 	if c.ShardState.Hollow {
 		return // either the shard is new, or a re-seed or noteEmptyStart will report the loss of everything
 	}
-	l.noteLoss(c, nonce, CauseRestart, &pb.LossWindow{
+	record := newLossRecord(c, r.Nonce, CauseRestart, &pb.LossWindow{
 		Log: pb.LogName(c.Here, c.Shard.ID), AfterOffset: c.ShardState.Outbox.End, FromUnixMs: l.logs.lastWritten(c, c.Here),
 	})
+	if r.Shared != 0 {
+		record.UnsharedAfter, record.UnsharedBefore = r.Shared, c.raftIndex
+	}
+	l.mergeLosses(c, []*shardpb.LossRecord{record})
 }
 
 // noteEmptyStart records that a shard which had served goes on without its history. The peer shard's log is listed too: that
@@ -79,6 +84,10 @@ func (l *lossLog) noteSurvivorsLoss(c *Change, outbox *ownership.Log) {
 }
 
 func (l *lossLog) noteLoss(c *Change, nonce uint64, cause string, window *pb.LossWindow) {
+	l.mergeLosses(c, []*shardpb.LossRecord{newLossRecord(c, nonce, cause, window)})
+}
+
+func newLossRecord(c *Change, nonce uint64, cause string, window *pb.LossWindow) *shardpb.LossRecord {
 	record := &shardpb.LossRecord{
 		Loss: &pb.Loss{Id: fmt.Sprintf(LossIDFormat, c.Shard.ID, nonce), Region: c.Here, Cause: cause, Window: window},
 	}
@@ -86,7 +95,7 @@ func (l *lossLog) noteLoss(c *Change, nonce uint64, cause string, window *pb.Los
 		record.Loss.Region = c.Here.Other()
 	}
 	record.Serial = NextSerial(c.State.Losses)
-	l.mergeLosses(c, []*shardpb.LossRecord{record})
+	return record
 }
 
 func NextSerial(listed []*shardpb.LossRecord) uint64 {

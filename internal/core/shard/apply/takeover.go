@@ -41,7 +41,7 @@ func (rc *recovery) restart(c *Change, r replica.Restart) {
 	}
 	c.Restated = true
 	if r.Lossy && !r.Unlisted {
-		rc.losses.noteRestartLoss(c, r.Nonce)
+		rc.losses.noteRestartLoss(c, r)
 	}
 	if r.Lossy {
 		c.ShardState.StartedAfresh = c.ShardState.StartedAfresh && (c.ShardState.NeedsEpochBump || c.ShardState.Inbox.End == 0)

@@ -19,7 +19,7 @@ import (
 // that looks at such a mark does not hold for an earlier stranded commit that has an add, whatever has been written
 // since. An add overrides nothing, because it is worked out on the record as it is.
 
-var errRestsOnOverride = edit.Failf(pb.ReasonIf, "has had an earlier stranded write made over other contents than it found, "+
+var errRestsOnOverride = edit.Failf(pb.ReasonIf, "has had an earlier stranded write made again, perhaps over other contents than it found, "+
 	"so this write's condition cannot tell whether its add would count twice; send a commit in its place")
 
 // The marks of an override on a whole record. A put or a delete leaves the first two, and the third if it changes
@@ -51,7 +51,29 @@ func overridesMinded(op *edit.Op) (marks []FieldMark) {
 func (j Judging) restsOnOverride(op *edit.Op) bool {
 	return slices.ContainsFunc(overridesMinded(op), func(m FieldMark) bool {
 		return j.markOf(j.item.Write.Tenant, op.Key, m).GetReplay() > j.fork
+	}) || predatesOverrideMarks(j.item) && j.restsOnRemake(op)
+}
+
+// predatesOverrideMarks reports whether an item was written below feature level 4, which is when writes began to name their
+// authors. Earlier items of its branch may then have overridden, and left no mark.
+func predatesOverrideMarks(item *shardpb.Item) bool { return item.Write.By == "" }
+
+// restsOnRemake reports whether a condition looks at anything that a stranded write, made again, has put, deleted or
+// merged. An ETag needs no such rule, since it matches only the very document that it names (holdsRemakeOf).
+func (j Judging) restsOnRemake(op *edit.Op) bool {
+	tenant := j.item.Write.Tenant
+	var writers []uint64
+	op.Compared(func(f edit.Field, last bool) {
+		writers = append(writers, WritersOf(j.markOf(tenant, op.Key, FieldMark{f, MarkMerged}))...)
+		if last {
+			writers = append(writers, WritersOf(j.markOf(tenant, op.Key, FieldMark{f, MarkPassed}))...)
+		}
 	})
+	if op.If != nil || !NamesETag(op.Op) && (op.IfMatch != nil || op.IfAbsent || op.Check) {
+		last := j.LastWrite(tenant, op.Key, j.Get(j.Record(tenant, op.Key)), j.deletesKnown)
+		writers = append(writers, j.OwnMark(tenant, op.Key, last).Base)
+	}
+	return slices.ContainsFunc(writers, func(seq uint64) bool { return seq > j.fork && len(j.remadeBy(tenant, seq)) > 0 })
 }
 
 // overrides reports whether the item's replay would override, given the stored record of each operation. It is taken to

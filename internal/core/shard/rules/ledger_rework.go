@@ -101,13 +101,13 @@ func (j Judging) Reworking(now present) *Working {
 var errWouldAddTwice = edit.Failf(pb.ReasonETag, "does not meet this write's condition, "+
 	"and force does not pass that, since the write's add might count twice")
 
-// AddsUnderCondition reports whether a loaded write has an add, and a change with if_match or if_absent.
+// AddsUnderCondition reports whether a loaded write has an add, and any condition.
 func (s *Source) AddsUnderCondition(w *shardpb.Entry) bool {
 	if w.Asked == nil {
 		return false
 	}
 	commit := s.parseAsked(w)
-	conditional := func(op edit.Op) bool { return !op.Check && (op.IfMatch != nil || op.IfAbsent) }
+	conditional := func(op edit.Op) bool { return op.Check || op.IfMatch != nil || op.IfAbsent || op.If != nil }
 	return slices.ContainsFunc(commit.Records, Adds) && slices.ContainsFunc(commit.Ops, conditional)
 }
 

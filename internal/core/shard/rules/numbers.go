@@ -73,3 +73,13 @@ func (s *Source) MayShareNumbers(item *shardpb.Item, t *keyspace.Row) bool {
 	}
 	return firstLacking <= lastInForce
 }
+
+// MayHaveLostNumbers reports whether a loaded item's numbers may be those of a write that was lost with its disks. A leader
+// that is cut off keeps commands which its successor never saw. If only its own disk comes back with what it had, those are
+// applied in place of the successor's, to the same counts.
+func MayHaveLostNumbers(item *shardpb.Item, losses []*shardpb.LossRecord) bool {
+	at := item.Write.Asked.GetNumberedAt()
+	return slices.ContainsFunc(losses, func(r *shardpb.LossRecord) bool {
+		return r.Loss.Region == item.Origin && r.UnsharedAfter < at && at < r.UnsharedBefore
+	})
+}

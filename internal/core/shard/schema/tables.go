@@ -32,6 +32,8 @@ var (
 	IndexRows = declare('I', "index_rows", Shared, ByTenant, Unlabelled, Essential)
 	// UnfinishedIndexes has a key for each tenant with an index that is being built or cleared.
 	UnfinishedIndexes = declare('K', "unfinished_indexes", Shared, ByTenant, Unlabelled, Essential)
+	// DroppedIndexes maps a tenant, 0 and an index's name to the last failover term in which this region dropped that alone.
+	DroppedIndexes = declare('N', "dropped_indexes", Regional, ByTenant, Unlabelled, Essential)
 )
 
 // AfterThirdRelease are the shared tables that release 0.3.0 lacks. A digest leaves out those that are empty, so that both

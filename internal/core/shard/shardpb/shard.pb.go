@@ -4452,7 +4452,9 @@ type Asked struct {
 	// As in the write's idempotency record.
 	Results []byte `protobuf:"bytes,2,opt,name=results,proto3" json:"results,omitempty"`
 	// If those have numbers: the original epoch of the tenant whose sequences gave them.
-	NumberedFrom  uint64 `protobuf:"varint,3,opt,name=numbered_from,json=numberedFrom,proto3" json:"numbered_from,omitempty"`
+	NumberedFrom uint64 `protobuf:"varint,3,opt,name=numbered_from,json=numberedFrom,proto3" json:"numbered_from,omitempty"`
+	// If it took new numbers: the Raft index of its command. See LossRecord.unshared_after.
+	NumberedAt    uint64 `protobuf:"varint,4,opt,name=numbered_at,json=numberedAt,proto3" json:"numbered_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4504,6 +4506,13 @@ func (x *Asked) GetResults() []byte {
 func (x *Asked) GetNumberedFrom() uint64 {
 	if x != nil {
 		return x.NumberedFrom
+	}
+	return 0
+}
+
+func (x *Asked) GetNumberedAt() uint64 {
+	if x != nil {
+		return x.NumberedAt
 	}
 	return 0
 }
@@ -7923,9 +7932,13 @@ type LossRecord struct {
 	// The lapse of the lease that this loss stood for as it was cleared, or zero. See downtime.go.
 	CoversLapse uint64 `protobuf:"varint,4,opt,name=covers_lapse,json=coversLapse,proto3" json:"covers_lapse,omitempty"`
 	// The disks were proved current, and the window is only a time in which the region was down.
-	Downtime      bool `protobuf:"varint,5,opt,name=downtime,proto3" json:"downtime,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Downtime bool `protobuf:"varint,5,opt,name=downtime,proto3" json:"downtime,omitempty"`
+	// The Raft indexes of its region's shard that lie between these two were on too few disks at the restart. Their commands
+	// may have taken the place, and so the numbers, of the lost writes.
+	UnsharedAfter  uint64 `protobuf:"varint,6,opt,name=unshared_after,json=unsharedAfter,proto3" json:"unshared_after,omitempty"`
+	UnsharedBefore uint64 `protobuf:"varint,7,opt,name=unshared_before,json=unsharedBefore,proto3" json:"unshared_before,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *LossRecord) Reset() {
@@ -7998,6 +8011,20 @@ func (x *LossRecord) GetDowntime() bool {
 		return x.Downtime
 	}
 	return false
+}
+
+func (x *LossRecord) GetUnsharedAfter() uint64 {
+	if x != nil {
+		return x.UnsharedAfter
+	}
+	return 0
+}
+
+func (x *LossRecord) GetUnsharedBefore() uint64 {
+	if x != nil {
+		return x.UnsharedBefore
+	}
+	return 0
 }
 
 type Losses struct {
@@ -8530,8 +8557,8 @@ type Index struct {
 	FailedKeys []string `protobuf:"bytes,7,rep,name=failed_keys,json=failedKeys,proto3" json:"failed_keys,omitempty"`
 	// While it is clearing, the first of its rows that may be left, without its ID.
 	ClearFrom []byte `protobuf:"bytes,8,opt,name=clear_from,json=clearFrom,proto3" json:"clear_from,omitempty"`
-	// It was defined again, after a rival takeover had stranded its definition.
-	Restored      bool `protobuf:"varint,9,opt,name=restored,proto3" json:"restored,omitempty"`
+	// The shard's failover term when a client last defined it, or dropped it. That orders what rivals have asked.
+	AskedIn       uint64 `protobuf:"varint,10,opt,name=asked_in,json=askedIn,proto3" json:"asked_in,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -8622,11 +8649,11 @@ func (x *Index) GetClearFrom() []byte {
 	return nil
 }
 
-func (x *Index) GetRestored() bool {
+func (x *Index) GetAskedIn() uint64 {
 	if x != nil {
-		return x.Restored
+		return x.AskedIn
 	}
-	return false
+	return 0
 }
 
 // Indexing is one index before and after an entry.
@@ -9261,11 +9288,13 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\bLogPurge\x121\n" +
 	"\athrough\x18\x01 \x01(\v2\x17.homeport.shard.LogEndsR\athrough\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\x15\n" +
-	"\x06age_ms\x18\x03 \x01(\x04R\x05ageMs\"X\n" +
+	"\x06age_ms\x18\x03 \x01(\x04R\x05ageMs\"y\n" +
 	"\x05Asked\x12\x10\n" +
 	"\x03ops\x18\x01 \x01(\fR\x03ops\x12\x18\n" +
 	"\aresults\x18\x02 \x01(\fR\aresults\x12#\n" +
-	"\rnumbered_from\x18\x03 \x01(\x04R\fnumberedFrom\"\xc0\x02\n" +
+	"\rnumbered_from\x18\x03 \x01(\x04R\fnumberedFrom\x12\x1f\n" +
+	"\vnumbered_at\x18\x04 \x01(\x04R\n" +
+	"numberedAt\"\xc0\x02\n" +
 	"\aNumbers\x12\x14\n" +
 	"\x05shift\x18\x01 \x01(\x04R\x05shift\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1f\n" +
@@ -9619,7 +9648,7 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\tinbox_end\x18\x03 \x01(\x04R\binboxEnd\x12!\n" +
 	"\flogged_bytes\x18\x04 \x01(\x04R\vloggedBytes\x12\x1c\n" +
 	"\tdelivered\x18\x05 \x01(\x04R\tdelivered\x12:\n" +
-	"\x19logged_before_undelivered\x18\x06 \x01(\x04R\x17loggedBeforeUndelivered\"\xdf\x01\n" +
+	"\x19logged_before_undelivered\x18\x06 \x01(\x04R\x17loggedBeforeUndelivered\"\xaf\x02\n" +
 	"\n" +
 	"LossRecord\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x12%\n" +
@@ -9627,7 +9656,9 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\x0fkeys_doubted_in\x18\xb8\x03 \x01(\x04R\rkeysDoubtedIn\x12*\n" +
 	"\x11keys_stay_doubted\x18\x03 \x01(\bR\x0fkeysStayDoubted\x12!\n" +
 	"\fcovers_lapse\x18\x04 \x01(\x04R\vcoversLapse\x12\x1a\n" +
-	"\bdowntime\x18\x05 \x01(\bR\bdowntime\">\n" +
+	"\bdowntime\x18\x05 \x01(\bR\bdowntime\x12%\n" +
+	"\x0eunshared_after\x18\x06 \x01(\x04R\runsharedAfter\x12'\n" +
+	"\x0funshared_before\x18\a \x01(\x04R\x0eunsharedBefore\">\n" +
 	"\x06Losses\x124\n" +
 	"\arecords\x18\x01 \x03(\v2\x1a.homeport.shard.LossRecordR\arecords\"5\n" +
 	"\vClearLosses\x12\x10\n" +
@@ -9663,7 +9694,7 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\x04rows\x18\x02 \x03(\v2\x18.homeport.shard.IndexRowR\x04rows\x12!\n" +
 	"\funix_seconds\x18\x03 \x01(\x03R\vunixSeconds\"2\n" +
 	"\aIndexes\x12'\n" +
-	"\x03all\x18\x01 \x03(\v2\x15.homeport.shard.IndexR\x03all\"\xae\x02\n" +
+	"\x03all\x18\x01 \x03(\v2\x15.homeport.shard.IndexR\x03all\"\xb3\x02\n" +
 	"\x05Index\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12<\n" +
@@ -9677,9 +9708,11 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\vfailed_keys\x18\a \x03(\tR\n" +
 	"failedKeys\x12\x1d\n" +
 	"\n" +
-	"clear_from\x18\b \x01(\fR\tclearFrom\x12\x1a\n" +
-	"\brestored\x18\t \x01(\bR\brestoredB\r\n" +
-	"\v_build_from\"\x8c\x01\n" +
+	"clear_from\x18\b \x01(\fR\tclearFrom\x12\x19\n" +
+	"\basked_in\x18\n" +
+	" \x01(\x04R\aaskedInB\r\n" +
+	"\v_build_fromJ\x04\b\t\x10\n" +
+	"\"\x8c\x01\n" +
 	"\bIndexing\x12'\n" +
 	"\x03was\x18\x01 \x01(\v2\x15.homeport.shard.IndexR\x03was\x12'\n" +
 	"\x03now\x18\x02 \x01(\v2\x15.homeport.shard.IndexR\x03now\x12\x18\n" +

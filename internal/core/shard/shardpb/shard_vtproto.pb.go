@@ -1618,6 +1618,7 @@ func (m *Asked) CloneVT() *Asked {
 	}
 	r := new(Asked)
 	r.NumberedFrom = m.NumberedFrom
+	r.NumberedAt = m.NumberedAt
 	if rhs := m.Ops; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -2678,6 +2679,8 @@ func (m *LossRecord) CloneVT() *LossRecord {
 	r.KeysStayDoubted = m.KeysStayDoubted
 	r.CoversLapse = m.CoversLapse
 	r.Downtime = m.Downtime
+	r.UnsharedAfter = m.UnsharedAfter
+	r.UnsharedBefore = m.UnsharedBefore
 	if rhs := m.Loss; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *homeportv1.Loss }); ok {
 			r.Loss = vtpb.CloneVT()
@@ -2919,7 +2922,7 @@ func (m *Index) CloneVT() *Index {
 	r.Name = m.Name
 	r.Clearing = m.Clearing
 	r.Failure = m.Failure
-	r.Restored = m.Restored
+	r.AskedIn = m.AskedIn
 	if rhs := m.Definition; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface {
 			CloneVT() *homeportv1.IndexDefinition
@@ -7644,6 +7647,11 @@ func (m *Asked) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.NumberedAt != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NumberedAt))
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.NumberedFrom != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NumberedFrom))
 		i--
@@ -10844,6 +10852,16 @@ func (m *LossRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xc0
 	}
+	if m.UnsharedBefore != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnsharedBefore))
+		i--
+		dAtA[i] = 0x38
+	}
+	if m.UnsharedAfter != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnsharedAfter))
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.Downtime {
 		i--
 		if m.Downtime {
@@ -11412,15 +11430,10 @@ func (m *Index) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.Restored {
+	if m.AskedIn != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AskedIn))
 		i--
-		if m.Restored {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x48
+		dAtA[i] = 0x50
 	}
 	if len(m.ClearFrom) > 0 {
 		i -= len(m.ClearFrom)
@@ -13618,6 +13631,9 @@ func (m *Asked) SizeVT() (n int) {
 	if m.NumberedFrom != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.NumberedFrom))
 	}
+	if m.NumberedAt != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.NumberedAt))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -14900,6 +14916,12 @@ func (m *LossRecord) SizeVT() (n int) {
 	if m.Downtime {
 		n += 2
 	}
+	if m.UnsharedAfter != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.UnsharedAfter))
+	}
+	if m.UnsharedBefore != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.UnsharedBefore))
+	}
 	if m.KeysDoubtedIn != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.KeysDoubtedIn))
 	}
@@ -15141,8 +15163,8 @@ func (m *Index) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.Restored {
-		n += 2
+	if m.AskedIn != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.AskedIn))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -25179,6 +25201,25 @@ func (m *Asked) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NumberedAt", wireType)
+			}
+			m.NumberedAt = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.NumberedAt |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -33323,6 +33364,44 @@ func (m *LossRecord) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Downtime = bool(v != 0)
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnsharedAfter", wireType)
+			}
+			m.UnsharedAfter = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnsharedAfter |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnsharedBefore", wireType)
+			}
+			m.UnsharedBefore = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnsharedBefore |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 440:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field KeysDoubtedIn", wireType)
@@ -34751,11 +34830,11 @@ func (m *Index) UnmarshalVT(dAtA []byte) error {
 				m.ClearFrom = []byte{}
 			}
 			iNdEx = postIndex
-		case 9:
+		case 10:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Restored", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field AskedIn", wireType)
 			}
-			var v int
+			m.AskedIn = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -34765,12 +34844,11 @@ func (m *Index) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				v |= int(b&0x7F) << shift
+				m.AskedIn |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-			m.Restored = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -45183,6 +45261,25 @@ func (m *Asked) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NumberedAt", wireType)
+			}
+			m.NumberedAt = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.NumberedAt |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -53351,6 +53448,44 @@ func (m *LossRecord) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Downtime = bool(v != 0)
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnsharedAfter", wireType)
+			}
+			m.UnsharedAfter = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnsharedAfter |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnsharedBefore", wireType)
+			}
+			m.UnsharedBefore = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnsharedBefore |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 440:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field KeysDoubtedIn", wireType)
@@ -54829,11 +54964,11 @@ func (m *Index) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.ClearFrom = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
-		case 9:
+		case 10:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Restored", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field AskedIn", wireType)
 			}
-			var v int
+			m.AskedIn = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -54843,12 +54978,11 @@ func (m *Index) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				v |= int(b&0x7F) << shift
+				m.AskedIn |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-			m.Restored = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
