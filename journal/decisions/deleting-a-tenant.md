@@ -21,7 +21,7 @@ index says where dead values lie, so that is the shard's whole store: once on ea
 | What can a takeover undo? | The tombstone, like any entry. A separate entry, which condemns the tenant's identity, is never undone, and any owner of a condemned tenant deletes it | A tombstone that is never undone: the survivor's later writes would not fit the deposed region's rows, and the shard would be re-seeded |
 | When is anything destroyed? | Once both regions have the tombstone and the ledger is complete | `done` while a region is away: a second takeover could strand a purge and a new tenant together. The price is that the operation and the name wait for a region that is down |
 | Which items of the ledger go? | Those of the condemned identity, found by a sweep in steps | One range below an epoch: it would destroy the stranded writes of another tenant of the name |
-| How do the logs lose the writes? | Readers are not shown them, and they are trimmed as usual, at the latest after 30 minutes | Trimming at once resets every consumer of the shard's feed. Rewriting runs changes entries that a stale region or a repair may be sent |
+| How do the logs lose the writes? | Readers are not shown them. After five minutes the logs count as trimmed for everything but readers, and the tenant's entries are blanked in steps (`apply/purge_logs.go`) | Dropping the entries, as at first, cost every neighbour its day of feed and broke promise H4. Blanking entries that are not trimmed would send writes with no operations to a region on old disks. Blanking in compaction would leave replicas different for no stated time |
 | How do the files? | Each replica compacts all its segments, deletes its node's Raft log files, and records a mark | Waiting for the daily compaction misses the hour, and an idle node never writes over its Raft log |
 | Who says `purged`? | Every member, also one with no replica now | The shard's replicas alone: a drained node still has the writes in its Raft log |
 | How is a repeat known? | The condemning entry names the request, which both regions keep for ever ([366](../bugs/366-a-repeat-in-the-other-region-deletes-the-next-tenant.md)) | The directory alone, which the other region cannot see. The tombstone, which a takeover undoes and the next deletion replaces |

@@ -52,7 +52,7 @@ A number for each credential would save about 8 bytes a write. It would need a t
 - A shard's state had a milestone for each tick, which is 8,640 for a day, and the state is encoded whole. It now keeps 64, and drops the one whose
   neighbours are closest by age and by bytes. The previous release cannot do that, so the default stays five minutes until the upgrade is finished.
 - The window of an eighth of the free space still held room when writes were first refused. Retention now falls to five minutes well before that.
-- A purge waited for the logs for up to half an hour, and by default five minutes. It now waits five at most, so a longer retention delays none.
+- A purge waited for the logs for up to half an hour, and by default five minutes. It now waits five at most, so a longer retention delays none. At first it then dropped the neighbours' entries too; it now [blanks its own](deleting-a-tenant.md).
   **The cost:** each deletion cuts its shard's logs short. A platform that deletes a tenant a day in every shard never has a whole day. Blanking only the
   deleted tenant's entries would mend that. It means rewriting runs of both logs alike on six replicas, and was not tried.
 

@@ -25,8 +25,17 @@ var eventMutants = []mutant{
 		" && (!f.q.ForArchive || f.giveErased(item))", "", feedStory("TestAnArchiveIsToldOfSettingsAndOfErasedWrites")),
 	oneEdit("retention: keep a day of logs on a disk that is nearly full", "shard/mirror/room.go",
 		"space.Room.Writes < 2*space.Kept", "space.Full", feedStory("TestLongLogsGiveTheirRoomUpBeforeAnyWriteIsRefused")),
-	oneEdit("retention: let a purge wait for long logs", "shard/apply/purge.go",
+	oneEdit("retention: let a purge wait for long logs", "shard/apply/purge_logs.go",
 		"return limits.BriefRetention", "return 100 * limits.BriefRetention", feedStory("TestByDefaultAConsumerMayPauseForLongButAPurgeDoesNotWait")),
+	oneEdit("purge: leave a deleted tenant's writes in the logs", "shard/apply/purge_logs.go",
+		"} else if changed {", "} else if !changed {", neighboursFeed),
+	oneEdit("purge: blank the writes of the name's next tenant", "shard/apply/purge_logs.go",
+		"return t.Exists() && e.Epoch >= t.FirstEpoch", "return t == nil", neighboursFeed),
+	oneEdit("purge: send blanked writes to a region on old disks", "shard/apply/purge_logs.go",
+		"log.ShownAfter, log.Trimmed = new(log.Dropped()), through", "l.blank(c, origin, log.Trimmed, through)",
+		feedStory("TestARegionOnOldDisksIsSentNoBlankedWrite")),
 }
 
 func init() { mutants = append(mutants, eventMutants...) }
+
+var neighboursFeed = feedStory("TestAPurgeCostsTheNeighboursNoneOfTheirFeed")

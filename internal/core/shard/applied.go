@@ -128,7 +128,7 @@ func endingAt(l *ownership.Log, end uint64) *ownership.Log {
 	if l.End == end {
 		return l
 	}
-	return &ownership.Log{Trimmed: l.Trimmed, End: end, Spans: l.Spans, Strandings: l.Strandings, EpochBumps: l.EpochBumps}
+	return &ownership.Log{Trimmed: l.Trimmed, ShownAfter: l.ShownAfter, End: end, Spans: l.Spans, Strandings: l.Strandings, EpochBumps: l.EpochBumps}
 }
 
 func (s *Shard) rebuildBloomFilters() {

@@ -37,6 +37,11 @@ func PurgeStep(p *shardpb.Purge, items uint32, audited uint64) *shardpb.Command 
 	return &shardpb.Command{Body: &shardpb.Command_PurgeStep{PurgeStep: step}}
 }
 
+// BlankStep returns the command for the next stretch of the logs that a purge has to blank.
+func BlankStep(entries uint32) *shardpb.Command {
+	return &shardpb.Command{Body: &shardpb.Command_BlankStep{BlankStep: &shardpb.Step{Entries: entries}}}
+}
+
 // PurgeMark implements replica.Purger. An old bank may have any deleted tenant.
 func (s *Shard) PurgeMark() []byte {
 	if s.state.LogsPurged == nil || s.state.OldBankKept {

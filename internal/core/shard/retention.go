@@ -43,9 +43,9 @@ func (s *Shard) RetainedBytes() uint64 {
 func (s *Shard) LogReach() (reach time.Duration, trimmed bool) {
 	a, since := s.ShardState(), s.state.AgeMs
 	hasTrimmed := func(m *shardpb.Milestone) bool {
-		return m.OutboxEnd >= a.Outbox.Trimmed && m.InboxEnd >= a.Inbox.Trimmed
+		return m.OutboxEnd >= a.Outbox.Dropped() && m.InboxEnd >= a.Inbox.Dropped()
 	}
-	trimmed = a.Outbox.Trimmed > 0 || a.Inbox.Trimmed > 0
+	trimmed = a.Outbox.Dropped() > 0 || a.Inbox.Dropped() > 0
 	if first := slices.IndexFunc(s.state.Milestones, hasTrimmed); !trimmed {
 		since = 0
 	} else if first >= 0 {
@@ -61,7 +61,7 @@ func (s *Shard) Abandoned() bool { return s.state.DeliveredBeforeAbandoning != n
 // deposed, when the outbox may be dropped at every tick and the idempotency records must still age, as they must while
 // some are dated. So must closed items.
 func (s *Shard) Retains() bool {
-	retains := func(l *ownership.Log) bool { return l.Trimmed < l.End }
+	retains := func(l *ownership.Log) bool { return l.Dropped() < l.End }
 	return retains(s.ShardState().Outbox) || retains(s.ShardState().Inbox) || s.state.HeldGenerations != nil ||
 		apply.AwaitsEmptying(s.state) ||
 		len(s.state.InboxKeys.GetBrackets())+len(s.state.OutboxKeys.GetBrackets()) > 0 || len(s.state.LogPurges) > 0

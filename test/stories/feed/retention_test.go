@@ -36,7 +36,69 @@ func TestByDefaultAConsumerMayPauseForLongButAPurgeDoesNotWait(t *testing.T) {
 	c.Run(limits.BriefRetention + 2*time.Minute)
 	Equal(c, "that it is purged", c.Must(East, GetOperation(deletion.Id)).GetOperation().GetPurged(), true)
 	Equal(c, "that a disk has its document", c.OnAnyDisk("zqxjkvw"), false)
-	reachIs(c, 0, limits.BriefRetention+2*time.Minute)
+	reachIs(c, 20*time.Minute, c.Now())
+}
+
+// purge deletes a tenant, and waits until no file has it.
+func purge(c *Cluster, tenant string) {
+	c.Helper()
+	deletion := c.Ended(East, beginDeletion(c, East, tenant), "done")
+	c.Run(limits.BriefRetention + time.Minute)
+	c.Eventually("it is purged", func() bool { return c.Must(East, GetOperation(deletion.Id)).GetOperation().GetPurged() })
+}
+
+func TestAPurgeCostsTheNeighboursNoneOfTheirFeed(t *testing.T) {
+	const secret, retention = "zqxjkvw", 20 * time.Minute
+	c := NewCluster(t, WithOneLog, func(config *core.Config) { config.LogRetention, config.UndoStepEntries = retention, 2 })
+	c.Create("acme", East)
+	c.Create("gone", East)
+	c.Create("next", West)
+	k, late := followAll(c), followAll(c)
+	index := &pb.PutIndexRequest{Tenant: "gone", Name: "by-word", Definition: &pb.IndexDefinition{Fields: []string{"/word"}}}
+	c.Must(East, Put("acme", "a", "1", ""))
+	c.Must(East, Put("gone", secret, `{"word":"`+secret+`"}`, secret))
+	c.Must(East, &pb.Request{Body: &pb.Request_PutIndex{PutIndex: index}})
+	c.Converge()
+	c.Strand("acme", Put("gone", "stranded", `"`+secret+`"`, ""))
+	c.BringBack(East)
+	c.Must(West, Put("acme", "a", "2", ""))
+	purge(c, "gone")
+	Equal(c, "that a disk has its document", c.OnAnyDisk(secret), false)
+
+	createAgain(c, "gone")
+	purge(c, "next")
+	for _, region := range []pb.Region{East, West} {
+		k := k.clone()
+		k.gets(region, "acme 1, acme 2, deleted gone, reset gone 0, gone 1, deleted next")
+		k.equalsStore(region)
+	}
+	for _, entry := range c.Must(East, ReadLog(0, "")).GetReadLog().Items {
+		if entry.Kind == "write" {
+			Equal(c, fmt.Sprint("that ", entry, " is erased"), entry.Erased, len(entry.Ops) == 0)
+		}
+	}
+
+	c.Run(retention + 2*time.Minute)
+	late.q.FailOnGap = true
+	c.Expect(pb.Code_CODE_TRIMMED, East, changes(late.q))
+}
+
+func TestARegionOnOldDisksIsSentNoBlankedWrite(t *testing.T) {
+	c := NewCluster(t, WithOneLog)
+	c.Create("acme", East)
+	c.Create("gone", East)
+	c.Converge()
+	old := c.Disks(West)
+	c.Must(East, Put("gone", "a", `"zqxjkvw"`, ""))
+	c.Must(East, Put("acme", "a", "1", ""))
+	k := followAll(c)
+	c.Must(East, Put("acme", "a", "2", ""))
+	purge(c, "gone")
+	c.RestartWith(West, old)
+	c.Attend()
+	c.Converge()
+	Equal(c, "that West was re-seeded", len(c.Takeovers(East)) > 0, true)
+	k.gets(West, "acme 2, deleted gone")
 }
 
 func TestLongLogsAreTrimmedOnTimeThoughTheyKeepFewMilestones(t *testing.T) {

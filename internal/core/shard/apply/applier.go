@@ -227,6 +227,8 @@ func (ap *Applier) execute(c *Change, command *shardpb.Command) Result {
 		ap.Resolver.emptyStep(c, body.EmptyStep)
 	case *shardpb.Command_Condemn:
 		return ap.Resolver.orderDeletion(c, body.Condemn)
+	case *shardpb.Command_BlankStep:
+		return ap.logs.blankStep(c, body.BlankStep)
 	case *shardpb.Command_PurgeStep:
 		return ap.purgeStep(c, body.PurgeStep)
 	case *shardpb.Command_MatchStep:

@@ -3,12 +3,8 @@ package apply
 import (
 	"slices"
 	"strings"
-	"time"
 
-	"tidewell.dev/homeport/internal/core/shard/keyspace"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
-	"tidewell.dev/homeport/internal/limits"
-	"tidewell.dev/homeport/internal/release"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
@@ -19,7 +15,7 @@ import (
 //  2. Wait until both regions have that, and sweep the ledger (ledger_sweep.go).
 //  3. Purge the tenant, and wait until both regions have that.
 //  4. Have the audit trail count the open writes that were erased.
-//  5. Free the name, and have the logs and then the files purged (purge.go).
+//  5. Free the name, and have the logs and then the files purged (purge_logs.go).
 
 const (
 	StageSweep     = shardpb.Purge_STAGE_SWEEP
@@ -135,6 +131,7 @@ func (l *logStore) adoptPurges(c *Change, survivor *shardpb.State) {
 	state := c.State
 	state.HasDeletions, state.Purges = survivor.HasDeletions, survivor.Purges
 	state.LogPurges, state.LogsPurged = nil, nil
+	state.Blanking, state.Blanked = nil, nil
 	c.adoptLeftovers(survivor)
 	for _, p := range state.Purges {
 		p.Awaits = 0
@@ -178,46 +175,5 @@ func (c *Change) adoptLeftovers(survivor *shardpb.State) {
 		if l.Dropped != nil {
 			l.Dropped = c.logEnds()
 		}
-	}
-}
-
-// A purge leaves the tenant's writes in the logs, where no reader is shown them. They go as all entries do, by being
-// trimmed, but no later than longestAfterPurge. Each replica then rids its files of all that it has deleted
-// (replica/purge.go).
-
-// longestAfterPurge is how long consumers have to read the other tenants' entries. A purge waits no longer for logs
-// that are kept for a day than for those that are kept briefly. Below feature level 4 it waited half an hour.
-func (c *Change) longestAfterPurge() time.Duration {
-	if c.Allows(release.Rolling) {
-		return limits.BriefRetention
-	}
-	return 30 * time.Minute
-}
-
-// purgeLogsLater notes where the logs end. Each run ends there too, since a run goes only with its last entry.
-func (l *logStore) purgeLogsLater(c *Change) {
-	l.storeRuns(c)
-	state := c.State
-	if n := len(state.LogPurges); n > 0 && state.LogPurges[n-1].AgeMs == state.AgeMs {
-		state.LogPurges = state.LogPurges[:n-1]
-	}
-	next := &shardpb.LogPurge{Through: c.logEnds(), Incarnation: c.ShardState.Outbox.Head().Incarnation, AgeMs: state.AgeMs}
-	state.LogPurges = append(state.LogPurges, next)
-}
-
-// purgeLogs is a part of each tick.
-func (ap *Applier) purgeLogs(c *Change) {
-	a, state := c.ShardState, c.State
-	for len(state.LogPurges) > 0 {
-		next := state.LogPurges[0]
-		if state.AgeMs >= next.AgeMs+uint64(c.longestAfterPurge().Milliseconds()) {
-			ap.logs.trim(c, c.Here, min(keyspace.EndOf(next.Through, c.Here), ap.undos.unneeded(c)))
-			ap.logs.trim(c, c.Here.Other(), keyspace.EndOf(next.Through, c.Here.Other()))
-		}
-		trimmed := keyspace.LogEnds{East: a.Log(pb.East).Trimmed, West: a.Log(pb.West).Trimmed}
-		if !trimmed.Reach(keyspace.LogEndsOf(next.Through)) {
-			return
-		}
-		state.LogsPurged, state.LogPurges = next, state.LogPurges[1:]
 	}
 }

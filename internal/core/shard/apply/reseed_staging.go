@@ -119,7 +119,7 @@ func (rc *recovery) adopt(c *Change, survivor *shardpb.State) {
 	state.StrandedOpen, state.CreationsOpen, state.StrandedStates = survivor.StrandedOpen, survivor.CreationsOpen, survivor.StrandedStates
 	rc.banks.reviewLacking(c)
 	for _, origin := range []pb.Region{pb.East, pb.West} { // A snapshot that passed a lost run has brought the runs before it.
-		rc.logs.drop(c, c.Log(origin), 0, a.Log(origin).Trimmed)
+		rc.logs.drop(c, c.Log(origin), 0, a.Log(origin).Dropped())
 	}
 	a.Entrusted, state.DeliveredBeforeAbandoning = nil, nil
 	a.Recovery = survivor.ShardState.Recovery

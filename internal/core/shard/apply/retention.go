@@ -113,11 +113,19 @@ func withoutClosest(milestones []*shardpb.Milestone, t *shardpb.Tick) []*shardpb
 	return slices.Concat(milestones[:closest], milestones[closest+1:])
 }
 
-// trim does nothing in a reassembled state, since the other region is known to have only what the checkpoints had
-// trimmed. Nor does it in an audit, which needs the entries.
+// mayTrim is false in a reassembled state, since the other region is known to have only what the checkpoints had
+// trimmed. And it is in an audit, which needs the entries.
+func (c *Change) mayTrim() bool { return c.holes == nil && !c.ShardState.Damaged && !c.auditing }
+
 func (l *logStore) trim(c *Change, origin pb.Region, through uint64) {
-	if log := c.ShardState.Log(origin); through > log.Trimmed && c.holes == nil && !c.ShardState.Damaged && !c.auditing {
-		l.drop(c, c.Log(origin), log.Trimmed, through)
-		log.Trimmed = through
+	log := c.ShardState.Log(origin)
+	if through <= log.Dropped() || !c.mayTrim() {
+		return
+	}
+	l.drop(c, c.Log(origin), log.Dropped(), through)
+	if through < log.Trimmed {
+		log.ShownAfter = new(through)
+	} else {
+		log.Trimmed, log.ShownAfter = through, nil
 	}
 }

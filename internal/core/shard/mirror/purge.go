@@ -26,6 +26,12 @@ func (s *stream) purge() {
 	}
 }
 
+func (s *stream) blankLogs() {
+	if !s.tending && s.shard.State().Blanking != nil && s.shard.ShardState().Readable() {
+		s.step(shard.BlankStep)
+	}
+}
+
 func (s *stream) stepPurge(p *shardpb.Purge) {
 	s.step(func(items uint32) *shardpb.Command {
 		audited := s.purging.audited[p.Tenant]

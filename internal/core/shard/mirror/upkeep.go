@@ -177,6 +177,7 @@ func (s *stream) routine(standing lease.Standing) {
 		if !s.tending {
 			s.expire()
 		}
+		s.blankLogs()
 		if !s.tending && s.shard.IndexingDue() {
 			s.stepCosting(shard.IndexStepCost, s.shard.IndexStep)
 		}

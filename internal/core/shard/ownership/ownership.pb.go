@@ -87,6 +87,9 @@ type Log struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Entries up to this offset are gone.
 	Trimmed uint64 `protobuf:"varint,1,opt,name=trimmed,proto3" json:"trimmed,omitempty"`
+	// If set, a purge has trimmed the log early, and the trimmed entries after this offset are still stored for its readers.
+	// They may be blanked, so nothing else uses them. See apply/purge_logs.go.
+	ShownAfter *uint64 `protobuf:"varint,14,opt,name=shown_after,json=shownAfter,proto3,oneof" json:"shown_after,omitempty"`
 	// The offset of the last entry.
 	End uint64 `protobuf:"varint,2,opt,name=end,proto3" json:"end,omitempty"`
 	// By rising first offset. They outlive the entries that they describe.
@@ -137,6 +140,13 @@ func (*Log) Descriptor() ([]byte, []int) {
 func (x *Log) GetTrimmed() uint64 {
 	if x != nil {
 		return x.Trimmed
+	}
+	return 0
+}
+
+func (x *Log) GetShownAfter() uint64 {
+	if x != nil && x.ShownAfter != nil {
+		return *x.ShownAfter
 	}
 	return 0
 }
@@ -1025,9 +1035,11 @@ var File_internal_core_shard_ownership_ownership_proto protoreflect.FileDescript
 
 const file_internal_core_shard_ownership_ownership_proto_rawDesc = "" +
 	"\n" +
-	"-internal/core/shard/ownership/ownership.proto\x12\x12homeport.ownership\x1a\x15homeportv1/data.proto\"\xaf\x02\n" +
+	"-internal/core/shard/ownership/ownership.proto\x12\x12homeport.ownership\x1a\x15homeportv1/data.proto\"\xe5\x02\n" +
 	"\x03Log\x12\x18\n" +
-	"\atrimmed\x18\x01 \x01(\x04R\atrimmed\x12\x10\n" +
+	"\atrimmed\x18\x01 \x01(\x04R\atrimmed\x12$\n" +
+	"\vshown_after\x18\x0e \x01(\x04H\x00R\n" +
+	"shownAfter\x88\x01\x01\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\x04R\x03end\x12.\n" +
 	"\x05spans\x18\x03 \x03(\v2\x18.homeport.ownership.SpanR\x05spans\x12=\n" +
 	"\n" +
@@ -1038,7 +1050,8 @@ const file_internal_core_shard_ownership_ownership_proto_rawDesc = "" +
 	"epochBumps\x12!\n" +
 	"\flast_request\x18\v \x01(\x06R\vlastRequest\x12#\n" +
 	"\rbumped_offset\x18\f \x01(\x04R\fbumpedOffset\x12$\n" +
-	"\x0ebumped_unix_ms\x18\r \x01(\x03R\fbumpedUnixMs\"\x94\x01\n" +
+	"\x0ebumped_unix_ms\x18\r \x01(\x03R\fbumpedUnixMsB\x0e\n" +
+	"\f_shown_after\"\x94\x01\n" +
 	"\x04Span\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\x12\n" +
@@ -1183,6 +1196,7 @@ func file_internal_core_shard_ownership_ownership_proto_init() {
 	if File_internal_core_shard_ownership_ownership_proto != nil {
 		return
 	}
+	file_internal_core_shard_ownership_ownership_proto_msgTypes[0].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

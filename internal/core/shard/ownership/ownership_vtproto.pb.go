@@ -33,6 +33,10 @@ func (m *Log) CloneVT() *Log {
 	r.LastRequest = m.LastRequest
 	r.BumpedOffset = m.BumpedOffset
 	r.BumpedUnixMs = m.BumpedUnixMs
+	if rhs := m.ShownAfter; rhs != nil {
+		tmpVal := *rhs
+		r.ShownAfter = &tmpVal
+	}
 	if rhs := m.Spans; rhs != nil {
 		tmpContainer := make([]*Span, len(rhs))
 		for k, v := range rhs {
@@ -261,6 +265,11 @@ func (m *Log) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ShownAfter != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.ShownAfter))
+		i--
+		dAtA[i] = 0x70
 	}
 	if m.BumpedUnixMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BumpedUnixMs))
@@ -1099,6 +1108,9 @@ func (m *Log) SizeVT() (n int) {
 	if m.BumpedUnixMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.BumpedUnixMs))
 	}
+	if m.ShownAfter != nil {
+		n += 1 + protohelpers.SizeOfVarint(uint64(*m.ShownAfter))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1585,6 +1597,26 @@ func (m *Log) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ShownAfter", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ShownAfter = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3484,6 +3516,26 @@ func (m *Log) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ShownAfter", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ShownAfter = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -100,6 +100,14 @@ func (a *ShardState) LetDownBy(peer *ShardState) bool {
 	return a.Damaged && (!kept || a.TrimmedPast(peer))
 }
 
+// Dropped returns the last offset that no reader can be shown.
+func (l *Log) Dropped() uint64 {
+	if l.ShownAfter != nil {
+		return *l.ShownAfter
+	}
+	return l.Trimmed
+}
+
 // Summary returns as little of the shard state as names each log's entries. It names the trimmed ones too: both regions may
 // lose all the later ones, and nothing else would then say which of their records this replica once had, and has deleted.
 func (a *ShardState) Summary() *ShardState {

@@ -172,7 +172,7 @@ func (r *Reading) deletionProgress(q *pb.DeletionQuery) *pb.Response {
 		progress.Obstacle = "its dictionaries are kept for a damaged stranded write of another tenant of its name; " +
 			"they go once that is repaired or deleted, and the name has no tenant"
 	case q.GetFiles() && !keyspace.LogEndsOf(state.LogsPurged.GetThrough()).Reach(through):
-		progress.Obstacle = fmt.Sprintf("the logs of shard %d have yet to be trimmed", r.shard.ID)
+		progress.Obstacle = fmt.Sprintf("the logs of shard %d have yet to be rid of its writes", r.shard.ID)
 	}
 	return &pb.Response{Body: &pb.Response_DeletionProgress{DeletionProgress: progress}}
 }

@@ -80,7 +80,7 @@ func (f *feeding) nextIn(origin pb.Region) (first, last uint64) {
 
 func (f *feeding) outrun(origin pb.Region) bool {
 	first, _ := f.nextIn(origin)
-	return first <= f.View.Log(origin).Trimmed
+	return first <= f.View.Log(origin).Dropped()
 }
 
 // followLog goes as far as it can, and reports whether it then waits for the other log.
@@ -97,7 +97,7 @@ func (f *feeding) followLog(origin pb.Region) (waits bool) {
 			f.place.Backlog = true
 			return f.stop(pb.FeedStop_FEED_STOP_MORE)
 		}
-		entries := f.entries(origin, first, last, max(f.itemsLeft(), feedReadEntries), feedReadBytes)
+		entries := f.entriesToShow(origin, first, last, max(f.itemsLeft(), feedReadEntries), feedReadBytes)
 		f.forgiveLostValue()
 		if len(entries) == 0 { // They were trimmed or lost, or a re-seed went without them.
 			f.fallBehind()
@@ -106,6 +106,10 @@ func (f *feeding) followLog(origin pb.Region) (waits bool) {
 		for i, raw := range entries {
 			e, offset := &shardpb.Entry{}, first+uint64(i)
 			f.Check(e.UnmarshalVTUnsafe(raw))
+			if e.Blanked && !f.wasDeleted(e) { // Lost disks have brought its tenant back.
+				f.fallBehind()
+				return false
+			}
 			if f.awaits(origin.Other(), e.Follows) {
 				f.stop(pb.FeedStop_FEED_STOP_CROSSING)
 				return true

@@ -18,6 +18,14 @@ func (r *Reading) entries(origin pb.Region, first, last uint64, items, size int)
 	if first <= r.View.Log(origin).Trimmed {
 		return nil
 	}
+	return r.entriesToShow(origin, first, last, items, size)
+}
+
+// entriesToShow is entries for a reader of the log or the feed, who may also have those that only a purge has trimmed.
+func (r *Reading) entriesToShow(origin pb.Region, first, last uint64, items, size int) (entries [][]byte) {
+	if first <= r.View.Log(origin).Dropped() {
+		return nil
+	}
 	next, room := first, apply.Page{Items: items, Bytes: size}
 	r.Runs(r.Log(origin), first, func(in keyspace.Run) bool {
 		if r.View.Damaged && len(entries) == 0 && !in.Holds(next) {
@@ -38,7 +46,7 @@ func (r *Reading) entries(origin pb.Region, first, last uint64, items, size int)
 // the mark that the page was asked for with.
 func logCursor(log *ownership.Log, q *pb.ReadLogRequest) uint64 {
 	if q.Mark == "" && q.After == nil {
-		return log.Trimmed
+		return log.Dropped()
 	}
 	p, _ := ownership.ParseToken(pb.LogName(q.Origin, q.Shard), q.Mark) // a token whose tenant is the log
 	return max(p.Offset, q.GetAfter())
@@ -138,11 +146,11 @@ func (r *Reading) readLog(q *pb.ReadLogRequest) *pb.Response {
 		return &pb.Response{Body: &pb.Response_ReadLog{ReadLog: page}}
 	}
 	room := apply.NewPage(q.Limit)
-	for i, raw := range r.entries(q.Origin, after+1, log.End, room.Items, room.Bytes) {
+	for i, raw := range r.entriesToShow(q.Origin, after+1, log.End, room.Items, room.Bytes) {
 		e, offset := &shardpb.Entry{}, after+1+uint64(i)
 		r.Check(e.UnmarshalVTUnsafe(raw))
 		by, _ := log.StrandedBy(offset)
-		erased := r.isErased(r.View.Position(q.Origin, offset), e, by != 0)
+		erased := e.Blanked || r.isErased(r.View.Position(q.Origin, offset), e, by != 0)
 		if erased {
 			e.Ops = nil
 		}

@@ -209,6 +209,7 @@ type Command struct {
 	//	*Command_EmptyStep
 	//	*Command_Condemn
 	//	*Command_PurgeStep
+	//	*Command_BlankStep
 	//	*Command_WithheldCommit
 	//	*Command_Rescue
 	//	*Command_PreserveLog
@@ -560,6 +561,15 @@ func (x *Command) GetPurgeStep() *PurgeStep {
 	if x != nil {
 		if x, ok := x.Body.(*Command_PurgeStep); ok {
 			return x.PurgeStep
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetBlankStep() *Step {
+	if x != nil {
+		if x, ok := x.Body.(*Command_BlankStep); ok {
+			return x.BlankStep
 		}
 	}
 	return nil
@@ -956,6 +966,10 @@ type Command_PurgeStep struct {
 	PurgeStep *PurgeStep `protobuf:"bytes,701,opt,name=purge_step,json=purgeStep,proto3,oneof"`
 }
 
+type Command_BlankStep struct {
+	BlankStep *Step `protobuf:"bytes,1800,opt,name=blank_step,json=blankStep,proto3,oneof"`
+}
+
 type Command_WithheldCommit struct {
 	// The tenant of a commit that the leader expects to be refused, and so keeps out of the Raft log.
 	WithheldCommit string `protobuf:"bytes,702,opt,name=withheld_commit,json=withheldCommit,proto3,oneof"`
@@ -1072,6 +1086,8 @@ func (*Command_EmptyStep) isCommand_Body() {}
 func (*Command_Condemn) isCommand_Body() {}
 
 func (*Command_PurgeStep) isCommand_Body() {}
+
+func (*Command_BlankStep) isCommand_Body() {}
 
 func (*Command_WithheldCommit) isCommand_Body() {}
 
@@ -3471,6 +3487,8 @@ type Entry struct {
 	Marks []*MarkChange `protobuf:"bytes,22,rep,name=marks,proto3" json:"marks,omitempty"`
 	// Of a write that took numbers.
 	Numbers *NumbersChange `protobuf:"bytes,27,opt,name=numbers,proto3" json:"numbers,omitempty"`
+	// Of a write: a purge has taken all but its place. Its log has trimmed it, so only readers meet it.
+	Blanked bool `protobuf:"varint,1800,opt,name=blanked,proto3" json:"blanked,omitempty"`
 	// Of a change of the tenant's quota.
 	MaxBytes    *uint64 `protobuf:"varint,80,opt,name=max_bytes,json=maxBytes,proto3,oneof" json:"max_bytes,omitempty"`
 	WasMaxBytes *uint64 `protobuf:"varint,81,opt,name=was_max_bytes,json=wasMaxBytes,proto3,oneof" json:"was_max_bytes,omitempty"`
@@ -3783,6 +3801,13 @@ func (x *Entry) GetNumbers() *NumbersChange {
 		return x.Numbers
 	}
 	return nil
+}
+
+func (x *Entry) GetBlanked() bool {
+	if x != nil {
+		return x.Blanked
+	}
+	return false
 }
 
 func (x *Entry) GetMaxBytes() uint64 {
@@ -6524,6 +6549,9 @@ type State struct {
 	// Where the logs ended after each purge, oldest first, until they are trimmed that far. And the last that they were.
 	LogPurges  []*LogPurge `protobuf:"bytes,702,rep,name=log_purges,json=logPurges,proto3" json:"log_purges,omitempty"`
 	LogsPurged *LogPurge   `protobuf:"bytes,703,opt,name=logs_purged,json=logsPurged,proto3" json:"logs_purged,omitempty"`
+	// The purge for which the logs are being blanked, and how far that has come.
+	Blanking *LogPurge `protobuf:"bytes,1800,opt,name=blanking,proto3" json:"blanking,omitempty"`
+	Blanked  *LogEnds  `protobuf:"bytes,1801,opt,name=blanked,proto3" json:"blanked,omitempty"`
 	// While it is re-seeded: where its outbox and its inbox part from the survivor's replicas, what it is known to have lost, and the next piece.
 	Common      uint64                 `protobuf:"varint,11,opt,name=common,proto3" json:"common,omitempty"`
 	InboxCommon uint64                 `protobuf:"varint,21,opt,name=inbox_common,json=inboxCommon,proto3" json:"inbox_common,omitempty"`
@@ -6914,6 +6942,20 @@ func (x *State) GetLogPurges() []*LogPurge {
 func (x *State) GetLogsPurged() *LogPurge {
 	if x != nil {
 		return x.LogsPurged
+	}
+	return nil
+}
+
+func (x *State) GetBlanking() *LogPurge {
+	if x != nil {
+		return x.Blanking
+	}
+	return nil
+}
+
+func (x *State) GetBlanked() *LogEnds {
+	if x != nil {
+		return x.Blanked
 	}
 	return nil
 }
@@ -8889,7 +8931,7 @@ var File_internal_core_shard_shardpb_shard_proto protoreflect.FileDescriptor
 
 const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\n" +
-	"'internal/core/shard/shardpb/shard.proto\x12\x0ehomeport.shard\x1a-internal/core/shard/ownership/ownership.proto\x1a\x16homeportv1/admin.proto\x1a\x15homeportv1/data.proto\x1a\x19homeportv1/homeport.proto\"\xf6\x18\n" +
+	"'internal/core/shard/shardpb/shard.proto\x12\x0ehomeport.shard\x1a-internal/core/shard/ownership/ownership.proto\x1a\x16homeportv1/admin.proto\x1a\x15homeportv1/data.proto\x1a\x19homeportv1/homeport.proto\"\xae\x19\n" +
 	"\aCommand\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x17\n" +
 	"\aunix_ms\x18\x02 \x01(\x03R\x06unixMs\x124\n" +
@@ -8925,7 +8967,9 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"empty_step\x18\xb4\x01 \x01(\v2\x14.homeport.shard.StepH\x00R\temptyStep\x126\n" +
 	"\acondemn\x18\xbc\x05 \x01(\v2\x19.homeport.v1.DeletionStepH\x00R\acondemn\x12;\n" +
 	"\n" +
-	"purge_step\x18\xbd\x05 \x01(\v2\x19.homeport.shard.PurgeStepH\x00R\tpurgeStep\x12*\n" +
+	"purge_step\x18\xbd\x05 \x01(\v2\x19.homeport.shard.PurgeStepH\x00R\tpurgeStep\x126\n" +
+	"\n" +
+	"blank_step\x18\x88\x0e \x01(\v2\x14.homeport.shard.StepH\x00R\tblankStep\x12*\n" +
 	"\x0fwithheld_commit\x18\xbe\x05 \x01(\tH\x00R\x0ewithheldCommit\x120\n" +
 	"\x06rescue\x18_ \x01(\v2\x16.homeport.shard.RescueH\x00R\x06rescue\x129\n" +
 	"\fpreserve_log\x18` \x01(\v2\x14.homeport.shard.StepH\x00R\vpreserveLog\x12@\n" +
@@ -9172,7 +9216,7 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\tLostValue\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\rR\x04size\x12\x10\n" +
-	"\x03crc\x18\x03 \x01(\aR\x03crc\"\xc9\x11\n" +
+	"\x03crc\x18\x03 \x01(\aR\x03crc\"\xe4\x11\n" +
 	"\x05Entry\x12(\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x14.homeport.shard.KindR\x04kind\x12\x17\n" +
 	"\aunix_ms\x18\x02 \x01(\x03R\x06unixMs\x12\x16\n" +
@@ -9212,7 +9256,8 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"bytesAdded\x12+\n" +
 	"\x05asked\x18\x15 \x01(\v2\x15.homeport.shard.AskedR\x05asked\x120\n" +
 	"\x05marks\x18\x16 \x03(\v2\x1a.homeport.shard.MarkChangeR\x05marks\x127\n" +
-	"\anumbers\x18\x1b \x01(\v2\x1d.homeport.shard.NumbersChangeR\anumbers\x12 \n" +
+	"\anumbers\x18\x1b \x01(\v2\x1d.homeport.shard.NumbersChangeR\anumbers\x12\x19\n" +
+	"\ablanked\x18\x88\x0e \x01(\bR\ablanked\x12 \n" +
 	"\tmax_bytes\x18P \x01(\x04H\x00R\bmaxBytes\x88\x01\x01\x12'\n" +
 	"\rwas_max_bytes\x18Q \x01(\x04H\x01R\vwasMaxBytes\x88\x01\x01\x12$\n" +
 	"\rquota_request\x18\x86\x01 \x01(\x06R\fquotaRequest\x12.\n" +
@@ -9476,7 +9521,7 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\x06branch\x18\x03 \x01(\fR\x06branch\x124\n" +
 	"\tparted_at\x18\x04 \x01(\v2\x17.homeport.shard.LogEndsR\bpartedAt\"$\n" +
 	"\fSameKeyItems\x12\x14\n" +
-	"\x05items\x18\x01 \x03(\fR\x05items\"\x89\x1a\n" +
+	"\x05items\x18\x01 \x03(\fR\x05items\"\xf4\x1a\n" +
 	"\x05State\x12?\n" +
 	"\vshard_state\x18\x01 \x01(\v2\x1e.homeport.ownership.ShardStateR\n" +
 	"shardState\x12#\n" +
@@ -9536,7 +9581,9 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\n" +
 	"log_purges\x18\xbe\x05 \x03(\v2\x18.homeport.shard.LogPurgeR\tlogPurges\x12:\n" +
 	"\vlogs_purged\x18\xbf\x05 \x01(\v2\x18.homeport.shard.LogPurgeR\n" +
-	"logsPurged\x12\x16\n" +
+	"logsPurged\x125\n" +
+	"\bblanking\x18\x88\x0e \x01(\v2\x18.homeport.shard.LogPurgeR\bblanking\x122\n" +
+	"\ablanked\x18\x89\x0e \x01(\v2\x17.homeport.shard.LogEndsR\ablanked\x12\x16\n" +
 	"\x06common\x18\v \x01(\x04R\x06common\x12!\n" +
 	"\finbox_common\x18\x15 \x01(\x04R\vinboxCommon\x12+\n" +
 	"\x04loss\x18\f \x01(\v2\x17.homeport.v1.LossWindowR\x04loss\x12\x1a\n" +
@@ -9893,163 +9940,166 @@ var file_internal_core_shard_shardpb_shard_proto_depIdxs = []int32{
 	23,  // 21: homeport.shard.Command.empty_step:type_name -> homeport.shard.Step
 	89,  // 22: homeport.shard.Command.condemn:type_name -> homeport.v1.DeletionStep
 	37,  // 23: homeport.shard.Command.purge_step:type_name -> homeport.shard.PurgeStep
-	26,  // 24: homeport.shard.Command.rescue:type_name -> homeport.shard.Rescue
-	23,  // 25: homeport.shard.Command.preserve_log:type_name -> homeport.shard.Step
-	25,  // 26: homeport.shard.Command.lost_entries:type_name -> homeport.shard.LostEntries
-	28,  // 27: homeport.shard.Command.restore:type_name -> homeport.shard.Restore
-	29,  // 28: homeport.shard.Command.set_aside:type_name -> homeport.shard.SetAside
-	12,  // 29: homeport.shard.Command.peer_restart:type_name -> homeport.shard.PeerRestart
-	23,  // 30: homeport.shard.Command.note_delivery:type_name -> homeport.shard.Step
-	23,  // 31: homeport.shard.Command.note_successor:type_name -> homeport.shard.Step
-	20,  // 32: homeport.shard.Command.keep_fork:type_name -> homeport.shard.KeepFork
-	23,  // 33: homeport.shard.Command.handover_step:type_name -> homeport.shard.Step
-	19,  // 34: homeport.shard.Command.extend_histories:type_name -> homeport.shard.Histories
-	76,  // 35: homeport.shard.Command.offered:type_name -> homeport.shard.TenantDictionary
-	5,   // 36: homeport.shard.Command.delivery:type_name -> homeport.shard.Delivery
-	4,   // 37: homeport.shard.Command.lost:type_name -> homeport.shard.LostRecord
-	90,  // 38: homeport.shard.Command.scope:type_name -> homeport.v1.TenantScope
-	90,  // 39: homeport.shard.Command.proposed_for:type_name -> homeport.v1.TenantScope
-	3,   // 40: homeport.shard.Command.time_passed:type_name -> homeport.shard.TimePassed
-	91,  // 41: homeport.shard.Create.home:type_name -> homeport.v1.Region
-	92,  // 42: homeport.shard.SetQuota.request:type_name -> homeport.v1.SetQuotaRequest
-	91,  // 43: homeport.shard.Move.to:type_name -> homeport.v1.Region
-	93,  // 44: homeport.shard.Resolve.request:type_name -> homeport.v1.ResolveRequest
-	94,  // 45: homeport.shard.ReplayClean.step:type_name -> homeport.v1.ReplayStep
-	91,  // 46: homeport.shard.Batch.origin:type_name -> homeport.v1.Region
-	14,  // 47: homeport.shard.Tick.backlog:type_name -> homeport.shard.Backlog
-	15,  // 48: homeport.shard.Backlog.parts:type_name -> homeport.shard.BacklogPart
-	95,  // 49: homeport.shard.Reconcile.peer_shard:type_name -> homeport.ownership.ShardState
-	17,  // 50: homeport.shard.Reconcile.peer_standing:type_name -> homeport.shard.PeerStanding
-	18,  // 51: homeport.shard.Reconcile.word:type_name -> homeport.shard.Word
-	96,  // 52: homeport.shard.Histories.tenants:type_name -> homeport.v1.Tenant
-	87,  // 53: homeport.shard.Histories.quota_notes:type_name -> homeport.shard.Histories.QuotaNote
-	18,  // 54: homeport.shard.KeepFork.word:type_name -> homeport.shard.Word
-	18,  // 55: homeport.shard.Vouch.word:type_name -> homeport.shard.Word
-	18,  // 56: homeport.shard.Takeover.word:type_name -> homeport.shard.Word
-	32,  // 57: homeport.shard.Salvage.entries:type_name -> homeport.shard.Entry
-	91,  // 58: homeport.shard.Salvage.origin:type_name -> homeport.v1.Region
-	64,  // 59: homeport.shard.Salvage.parted_at:type_name -> homeport.shard.LogEnds
-	54,  // 60: homeport.shard.Rescue.items:type_name -> homeport.shard.Item
-	54,  // 61: homeport.shard.Rescue.decisions:type_name -> homeport.shard.Item
-	54,  // 62: homeport.shard.Rescue.deferred:type_name -> homeport.shard.Item
-	61,  // 63: homeport.shard.Seed.state:type_name -> homeport.shard.State
-	31,  // 64: homeport.shard.Seed.lost:type_name -> homeport.shard.LostValue
-	31,  // 65: homeport.shard.SetAside.items:type_name -> homeport.shard.LostValue
-	52,  // 66: homeport.shard.Lacking.decided:type_name -> homeport.shard.Resolution
-	0,   // 67: homeport.shard.Entry.kind:type_name -> homeport.shard.Kind
-	97,  // 68: homeport.shard.Entry.ops:type_name -> homeport.v1.Op
-	50,  // 69: homeport.shard.Entry.undo:type_name -> homeport.shard.Undo
-	91,  // 70: homeport.shard.Entry.first_home:type_name -> homeport.v1.Region
-	51,  // 71: homeport.shard.Entry.handovers:type_name -> homeport.shard.Handover
-	52,  // 72: homeport.shard.Entry.resolutions:type_name -> homeport.shard.Resolution
-	98,  // 73: homeport.shard.Entry.loss:type_name -> homeport.v1.LossWindow
-	39,  // 74: homeport.shard.Entry.asked:type_name -> homeport.shard.Asked
-	44,  // 75: homeport.shard.Entry.marks:type_name -> homeport.shard.MarkChange
-	41,  // 76: homeport.shard.Entry.numbers:type_name -> homeport.shard.NumbersChange
-	54,  // 77: homeport.shard.Entry.rescued:type_name -> homeport.shard.Item
-	45,  // 78: homeport.shard.Entry.piece_of:type_name -> homeport.shard.KeyedRequest
-	64,  // 79: homeport.shard.Entry.keys_through:type_name -> homeport.shard.LogEnds
-	64,  // 80: homeport.shard.Entry.keys_unguarded:type_name -> homeport.shard.LogEnds
-	34,  // 81: homeport.shard.Entry.removal:type_name -> homeport.shard.Removal
-	46,  // 82: homeport.shard.Entry.settings:type_name -> homeport.shard.Setting
-	54,  // 83: homeport.shard.Entry.decisions:type_name -> homeport.shard.Item
-	71,  // 84: homeport.shard.Entry.order:type_name -> homeport.shard.OrderRecord
-	54,  // 85: homeport.shard.Entry.deferred:type_name -> homeport.shard.Item
-	77,  // 86: homeport.shard.Entry.claim_rule:type_name -> homeport.shard.ClaimRule
-	78,  // 87: homeport.shard.Entry.claims:type_name -> homeport.shard.Claims
-	85,  // 88: homeport.shard.Entry.index_rows:type_name -> homeport.shard.IndexRows
-	84,  // 89: homeport.shard.Entry.indexing:type_name -> homeport.shard.Indexing
-	91,  // 90: homeport.shard.Identity.first_home:type_name -> homeport.v1.Region
-	33,  // 91: homeport.shard.Removal.condemned:type_name -> homeport.shard.Identity
-	35,  // 92: homeport.shard.Removal.was:type_name -> homeport.shard.Deletion
-	35,  // 93: homeport.shard.Removal.now:type_name -> homeport.shard.Deletion
-	91,  // 94: homeport.shard.Deletion.origin:type_name -> homeport.v1.Region
-	64,  // 95: homeport.shard.Deletion.through:type_name -> homeport.shard.LogEnds
-	1,   // 96: homeport.shard.Purge.stage:type_name -> homeport.shard.Purge.Stage
-	33,  // 97: homeport.shard.Purge.only:type_name -> homeport.shard.Identity
-	23,  // 98: homeport.shard.PurgeStep.step:type_name -> homeport.shard.Step
-	64,  // 99: homeport.shard.LogPurge.through:type_name -> homeport.shard.LogEnds
-	91,  // 100: homeport.shard.Numbers.last_origin:type_name -> homeport.v1.Region
-	40,  // 101: homeport.shard.NumbersChange.was:type_name -> homeport.shard.Numbers
-	40,  // 102: homeport.shard.NumbersChange.now:type_name -> homeport.shard.Numbers
-	42,  // 103: homeport.shard.NumbersChange.counts:type_name -> homeport.shard.CountChange
-	43,  // 104: homeport.shard.MarkChange.was:type_name -> homeport.shard.Mark
-	43,  // 105: homeport.shard.MarkChange.now:type_name -> homeport.shard.Mark
-	0,   // 106: homeport.shard.Setting.kind:type_name -> homeport.shard.Kind
-	47,  // 107: homeport.shard.Setting.decision:type_name -> homeport.shard.Decision
-	47,  // 108: homeport.shard.Setting.was:type_name -> homeport.shard.Decision
-	91,  // 109: homeport.shard.Decision.origin:type_name -> homeport.v1.Region
-	47,  // 110: homeport.shard.Decision.again:type_name -> homeport.shard.Decision
-	91,  // 111: homeport.shard.Decision.first_home:type_name -> homeport.v1.Region
-	91,  // 112: homeport.shard.Decision.home:type_name -> homeport.v1.Region
-	47,  // 113: homeport.shard.Decision.earlier:type_name -> homeport.shard.Decision
-	49,  // 114: homeport.shard.KeyList.stranded:type_name -> homeport.shard.FirstStranded
-	64,  // 115: homeport.shard.KeyList.through:type_name -> homeport.shard.LogEnds
-	64,  // 116: homeport.shard.KeyList.shared:type_name -> homeport.shard.LogEnds
-	91,  // 117: homeport.shard.Undo.last_origin:type_name -> homeport.v1.Region
-	91,  // 118: homeport.shard.Handover.home:type_name -> homeport.v1.Region
-	91,  // 119: homeport.shard.Handover.owner:type_name -> homeport.v1.Region
-	91,  // 120: homeport.shard.Handover.was_home:type_name -> homeport.v1.Region
-	91,  // 121: homeport.shard.Handover.was_owner:type_name -> homeport.v1.Region
-	99,  // 122: homeport.shard.Resolution.state:type_name -> homeport.v1.StrandedState
-	53,  // 123: homeport.shard.Resolution.beneath:type_name -> homeport.shard.Beneath
-	32,  // 124: homeport.shard.Item.write:type_name -> homeport.shard.Entry
-	91,  // 125: homeport.shard.Item.origin:type_name -> homeport.v1.Region
-	99,  // 126: homeport.shard.Item.state:type_name -> homeport.v1.StrandedState
-	53,  // 127: homeport.shard.Item.beneath:type_name -> homeport.shard.Beneath
-	95,  // 128: homeport.shard.Item.known:type_name -> homeport.ownership.ShardState
-	48,  // 129: homeport.shard.Item.keys:type_name -> homeport.shard.KeyList
-	91,  // 130: homeport.shard.Item.first_home:type_name -> homeport.v1.Region
-	55,  // 131: homeport.shard.Item.diverged:type_name -> homeport.shard.Diverged
-	99,  // 132: homeport.shard.ItemOutline.state:type_name -> homeport.v1.StrandedState
-	58,  // 133: homeport.shard.Watch.periods:type_name -> homeport.shard.WatchPeriod
-	59,  // 134: homeport.shard.Watch.forks:type_name -> homeport.shard.Fork
-	64,  // 135: homeport.shard.Fork.parted_at:type_name -> homeport.shard.LogEnds
-	95,  // 136: homeport.shard.State.shard_state:type_name -> homeport.ownership.ShardState
-	70,  // 137: homeport.shard.State.takeovers:type_name -> homeport.shard.TakeoverRecord
-	71,  // 138: homeport.shard.State.orders:type_name -> homeport.shard.OrderRecord
-	71,  // 139: homeport.shard.State.peer_orders:type_name -> homeport.shard.OrderRecord
-	73,  // 140: homeport.shard.State.losses:type_name -> homeport.shard.LossRecord
-	72,  // 141: homeport.shard.State.milestones:type_name -> homeport.shard.Milestone
-	69,  // 142: homeport.shard.State.held_generations:type_name -> homeport.shard.HeldGenerations
-	68,  // 143: homeport.shard.State.generation_ends:type_name -> homeport.shard.GenerationEnd
-	64,  // 144: homeport.shard.State.keys_due:type_name -> homeport.shard.LogEnds
-	64,  // 145: homeport.shard.State.keys_expiring:type_name -> homeport.shard.LogEnds
-	64,  // 146: homeport.shard.State.keys_expired:type_name -> homeport.shard.LogEnds
-	65,  // 147: homeport.shard.State.outbox_keys:type_name -> homeport.shard.KeyAges
-	65,  // 148: homeport.shard.State.inbox_keys:type_name -> homeport.shard.KeyAges
-	64,  // 149: homeport.shard.State.keys_unguarded:type_name -> homeport.shard.LogEnds
-	66,  // 150: homeport.shard.State.key_doubts:type_name -> homeport.shard.KeyDoubts
-	36,  // 151: homeport.shard.State.purges:type_name -> homeport.shard.Purge
-	38,  // 152: homeport.shard.State.log_purges:type_name -> homeport.shard.LogPurge
-	38,  // 153: homeport.shard.State.logs_purged:type_name -> homeport.shard.LogPurge
-	98,  // 154: homeport.shard.State.loss:type_name -> homeport.v1.LossWindow
-	14,  // 155: homeport.shard.State.backlog:type_name -> homeport.shard.Backlog
-	63,  // 156: homeport.shard.State.replay:type_name -> homeport.shard.Replay
-	25,  // 157: homeport.shard.State.lost_entries:type_name -> homeport.shard.LostEntries
-	62,  // 158: homeport.shard.State.leftovers:type_name -> homeport.shard.Leftover
-	64,  // 159: homeport.shard.Leftover.dropped:type_name -> homeport.shard.LogEnds
-	67,  // 160: homeport.shard.KeyAges.brackets:type_name -> homeport.shard.KeyBracket
-	64,  // 161: homeport.shard.KeyDoubts.through:type_name -> homeport.shard.LogEnds
-	64,  // 162: homeport.shard.GenerationEnd.logs:type_name -> homeport.shard.LogEnds
-	98,  // 163: homeport.shard.TakeoverRecord.loss:type_name -> homeport.v1.LossWindow
-	77,  // 164: homeport.shard.TakeoverRecord.claim_rule:type_name -> homeport.shard.ClaimRule
-	100, // 165: homeport.shard.LossRecord.loss:type_name -> homeport.v1.Loss
-	73,  // 166: homeport.shard.Losses.records:type_name -> homeport.shard.LossRecord
-	101, // 167: homeport.shard.SetIndex.definition:type_name -> homeport.v1.IndexDefinition
-	80,  // 168: homeport.shard.SetIndex.step:type_name -> homeport.shard.IndexStep
-	86,  // 169: homeport.shard.Expire.rows:type_name -> homeport.shard.IndexRow
-	83,  // 170: homeport.shard.Indexes.all:type_name -> homeport.shard.Index
-	101, // 171: homeport.shard.Index.definition:type_name -> homeport.v1.IndexDefinition
-	83,  // 172: homeport.shard.Indexing.was:type_name -> homeport.shard.Index
-	83,  // 173: homeport.shard.Indexing.now:type_name -> homeport.shard.Index
-	86,  // 174: homeport.shard.IndexRows.removed:type_name -> homeport.shard.IndexRow
-	86,  // 175: homeport.shard.IndexRows.added:type_name -> homeport.shard.IndexRow
-	176, // [176:176] is the sub-list for method output_type
-	176, // [176:176] is the sub-list for method input_type
-	176, // [176:176] is the sub-list for extension type_name
-	176, // [176:176] is the sub-list for extension extendee
-	0,   // [0:176] is the sub-list for field type_name
+	23,  // 24: homeport.shard.Command.blank_step:type_name -> homeport.shard.Step
+	26,  // 25: homeport.shard.Command.rescue:type_name -> homeport.shard.Rescue
+	23,  // 26: homeport.shard.Command.preserve_log:type_name -> homeport.shard.Step
+	25,  // 27: homeport.shard.Command.lost_entries:type_name -> homeport.shard.LostEntries
+	28,  // 28: homeport.shard.Command.restore:type_name -> homeport.shard.Restore
+	29,  // 29: homeport.shard.Command.set_aside:type_name -> homeport.shard.SetAside
+	12,  // 30: homeport.shard.Command.peer_restart:type_name -> homeport.shard.PeerRestart
+	23,  // 31: homeport.shard.Command.note_delivery:type_name -> homeport.shard.Step
+	23,  // 32: homeport.shard.Command.note_successor:type_name -> homeport.shard.Step
+	20,  // 33: homeport.shard.Command.keep_fork:type_name -> homeport.shard.KeepFork
+	23,  // 34: homeport.shard.Command.handover_step:type_name -> homeport.shard.Step
+	19,  // 35: homeport.shard.Command.extend_histories:type_name -> homeport.shard.Histories
+	76,  // 36: homeport.shard.Command.offered:type_name -> homeport.shard.TenantDictionary
+	5,   // 37: homeport.shard.Command.delivery:type_name -> homeport.shard.Delivery
+	4,   // 38: homeport.shard.Command.lost:type_name -> homeport.shard.LostRecord
+	90,  // 39: homeport.shard.Command.scope:type_name -> homeport.v1.TenantScope
+	90,  // 40: homeport.shard.Command.proposed_for:type_name -> homeport.v1.TenantScope
+	3,   // 41: homeport.shard.Command.time_passed:type_name -> homeport.shard.TimePassed
+	91,  // 42: homeport.shard.Create.home:type_name -> homeport.v1.Region
+	92,  // 43: homeport.shard.SetQuota.request:type_name -> homeport.v1.SetQuotaRequest
+	91,  // 44: homeport.shard.Move.to:type_name -> homeport.v1.Region
+	93,  // 45: homeport.shard.Resolve.request:type_name -> homeport.v1.ResolveRequest
+	94,  // 46: homeport.shard.ReplayClean.step:type_name -> homeport.v1.ReplayStep
+	91,  // 47: homeport.shard.Batch.origin:type_name -> homeport.v1.Region
+	14,  // 48: homeport.shard.Tick.backlog:type_name -> homeport.shard.Backlog
+	15,  // 49: homeport.shard.Backlog.parts:type_name -> homeport.shard.BacklogPart
+	95,  // 50: homeport.shard.Reconcile.peer_shard:type_name -> homeport.ownership.ShardState
+	17,  // 51: homeport.shard.Reconcile.peer_standing:type_name -> homeport.shard.PeerStanding
+	18,  // 52: homeport.shard.Reconcile.word:type_name -> homeport.shard.Word
+	96,  // 53: homeport.shard.Histories.tenants:type_name -> homeport.v1.Tenant
+	87,  // 54: homeport.shard.Histories.quota_notes:type_name -> homeport.shard.Histories.QuotaNote
+	18,  // 55: homeport.shard.KeepFork.word:type_name -> homeport.shard.Word
+	18,  // 56: homeport.shard.Vouch.word:type_name -> homeport.shard.Word
+	18,  // 57: homeport.shard.Takeover.word:type_name -> homeport.shard.Word
+	32,  // 58: homeport.shard.Salvage.entries:type_name -> homeport.shard.Entry
+	91,  // 59: homeport.shard.Salvage.origin:type_name -> homeport.v1.Region
+	64,  // 60: homeport.shard.Salvage.parted_at:type_name -> homeport.shard.LogEnds
+	54,  // 61: homeport.shard.Rescue.items:type_name -> homeport.shard.Item
+	54,  // 62: homeport.shard.Rescue.decisions:type_name -> homeport.shard.Item
+	54,  // 63: homeport.shard.Rescue.deferred:type_name -> homeport.shard.Item
+	61,  // 64: homeport.shard.Seed.state:type_name -> homeport.shard.State
+	31,  // 65: homeport.shard.Seed.lost:type_name -> homeport.shard.LostValue
+	31,  // 66: homeport.shard.SetAside.items:type_name -> homeport.shard.LostValue
+	52,  // 67: homeport.shard.Lacking.decided:type_name -> homeport.shard.Resolution
+	0,   // 68: homeport.shard.Entry.kind:type_name -> homeport.shard.Kind
+	97,  // 69: homeport.shard.Entry.ops:type_name -> homeport.v1.Op
+	50,  // 70: homeport.shard.Entry.undo:type_name -> homeport.shard.Undo
+	91,  // 71: homeport.shard.Entry.first_home:type_name -> homeport.v1.Region
+	51,  // 72: homeport.shard.Entry.handovers:type_name -> homeport.shard.Handover
+	52,  // 73: homeport.shard.Entry.resolutions:type_name -> homeport.shard.Resolution
+	98,  // 74: homeport.shard.Entry.loss:type_name -> homeport.v1.LossWindow
+	39,  // 75: homeport.shard.Entry.asked:type_name -> homeport.shard.Asked
+	44,  // 76: homeport.shard.Entry.marks:type_name -> homeport.shard.MarkChange
+	41,  // 77: homeport.shard.Entry.numbers:type_name -> homeport.shard.NumbersChange
+	54,  // 78: homeport.shard.Entry.rescued:type_name -> homeport.shard.Item
+	45,  // 79: homeport.shard.Entry.piece_of:type_name -> homeport.shard.KeyedRequest
+	64,  // 80: homeport.shard.Entry.keys_through:type_name -> homeport.shard.LogEnds
+	64,  // 81: homeport.shard.Entry.keys_unguarded:type_name -> homeport.shard.LogEnds
+	34,  // 82: homeport.shard.Entry.removal:type_name -> homeport.shard.Removal
+	46,  // 83: homeport.shard.Entry.settings:type_name -> homeport.shard.Setting
+	54,  // 84: homeport.shard.Entry.decisions:type_name -> homeport.shard.Item
+	71,  // 85: homeport.shard.Entry.order:type_name -> homeport.shard.OrderRecord
+	54,  // 86: homeport.shard.Entry.deferred:type_name -> homeport.shard.Item
+	77,  // 87: homeport.shard.Entry.claim_rule:type_name -> homeport.shard.ClaimRule
+	78,  // 88: homeport.shard.Entry.claims:type_name -> homeport.shard.Claims
+	85,  // 89: homeport.shard.Entry.index_rows:type_name -> homeport.shard.IndexRows
+	84,  // 90: homeport.shard.Entry.indexing:type_name -> homeport.shard.Indexing
+	91,  // 91: homeport.shard.Identity.first_home:type_name -> homeport.v1.Region
+	33,  // 92: homeport.shard.Removal.condemned:type_name -> homeport.shard.Identity
+	35,  // 93: homeport.shard.Removal.was:type_name -> homeport.shard.Deletion
+	35,  // 94: homeport.shard.Removal.now:type_name -> homeport.shard.Deletion
+	91,  // 95: homeport.shard.Deletion.origin:type_name -> homeport.v1.Region
+	64,  // 96: homeport.shard.Deletion.through:type_name -> homeport.shard.LogEnds
+	1,   // 97: homeport.shard.Purge.stage:type_name -> homeport.shard.Purge.Stage
+	33,  // 98: homeport.shard.Purge.only:type_name -> homeport.shard.Identity
+	23,  // 99: homeport.shard.PurgeStep.step:type_name -> homeport.shard.Step
+	64,  // 100: homeport.shard.LogPurge.through:type_name -> homeport.shard.LogEnds
+	91,  // 101: homeport.shard.Numbers.last_origin:type_name -> homeport.v1.Region
+	40,  // 102: homeport.shard.NumbersChange.was:type_name -> homeport.shard.Numbers
+	40,  // 103: homeport.shard.NumbersChange.now:type_name -> homeport.shard.Numbers
+	42,  // 104: homeport.shard.NumbersChange.counts:type_name -> homeport.shard.CountChange
+	43,  // 105: homeport.shard.MarkChange.was:type_name -> homeport.shard.Mark
+	43,  // 106: homeport.shard.MarkChange.now:type_name -> homeport.shard.Mark
+	0,   // 107: homeport.shard.Setting.kind:type_name -> homeport.shard.Kind
+	47,  // 108: homeport.shard.Setting.decision:type_name -> homeport.shard.Decision
+	47,  // 109: homeport.shard.Setting.was:type_name -> homeport.shard.Decision
+	91,  // 110: homeport.shard.Decision.origin:type_name -> homeport.v1.Region
+	47,  // 111: homeport.shard.Decision.again:type_name -> homeport.shard.Decision
+	91,  // 112: homeport.shard.Decision.first_home:type_name -> homeport.v1.Region
+	91,  // 113: homeport.shard.Decision.home:type_name -> homeport.v1.Region
+	47,  // 114: homeport.shard.Decision.earlier:type_name -> homeport.shard.Decision
+	49,  // 115: homeport.shard.KeyList.stranded:type_name -> homeport.shard.FirstStranded
+	64,  // 116: homeport.shard.KeyList.through:type_name -> homeport.shard.LogEnds
+	64,  // 117: homeport.shard.KeyList.shared:type_name -> homeport.shard.LogEnds
+	91,  // 118: homeport.shard.Undo.last_origin:type_name -> homeport.v1.Region
+	91,  // 119: homeport.shard.Handover.home:type_name -> homeport.v1.Region
+	91,  // 120: homeport.shard.Handover.owner:type_name -> homeport.v1.Region
+	91,  // 121: homeport.shard.Handover.was_home:type_name -> homeport.v1.Region
+	91,  // 122: homeport.shard.Handover.was_owner:type_name -> homeport.v1.Region
+	99,  // 123: homeport.shard.Resolution.state:type_name -> homeport.v1.StrandedState
+	53,  // 124: homeport.shard.Resolution.beneath:type_name -> homeport.shard.Beneath
+	32,  // 125: homeport.shard.Item.write:type_name -> homeport.shard.Entry
+	91,  // 126: homeport.shard.Item.origin:type_name -> homeport.v1.Region
+	99,  // 127: homeport.shard.Item.state:type_name -> homeport.v1.StrandedState
+	53,  // 128: homeport.shard.Item.beneath:type_name -> homeport.shard.Beneath
+	95,  // 129: homeport.shard.Item.known:type_name -> homeport.ownership.ShardState
+	48,  // 130: homeport.shard.Item.keys:type_name -> homeport.shard.KeyList
+	91,  // 131: homeport.shard.Item.first_home:type_name -> homeport.v1.Region
+	55,  // 132: homeport.shard.Item.diverged:type_name -> homeport.shard.Diverged
+	99,  // 133: homeport.shard.ItemOutline.state:type_name -> homeport.v1.StrandedState
+	58,  // 134: homeport.shard.Watch.periods:type_name -> homeport.shard.WatchPeriod
+	59,  // 135: homeport.shard.Watch.forks:type_name -> homeport.shard.Fork
+	64,  // 136: homeport.shard.Fork.parted_at:type_name -> homeport.shard.LogEnds
+	95,  // 137: homeport.shard.State.shard_state:type_name -> homeport.ownership.ShardState
+	70,  // 138: homeport.shard.State.takeovers:type_name -> homeport.shard.TakeoverRecord
+	71,  // 139: homeport.shard.State.orders:type_name -> homeport.shard.OrderRecord
+	71,  // 140: homeport.shard.State.peer_orders:type_name -> homeport.shard.OrderRecord
+	73,  // 141: homeport.shard.State.losses:type_name -> homeport.shard.LossRecord
+	72,  // 142: homeport.shard.State.milestones:type_name -> homeport.shard.Milestone
+	69,  // 143: homeport.shard.State.held_generations:type_name -> homeport.shard.HeldGenerations
+	68,  // 144: homeport.shard.State.generation_ends:type_name -> homeport.shard.GenerationEnd
+	64,  // 145: homeport.shard.State.keys_due:type_name -> homeport.shard.LogEnds
+	64,  // 146: homeport.shard.State.keys_expiring:type_name -> homeport.shard.LogEnds
+	64,  // 147: homeport.shard.State.keys_expired:type_name -> homeport.shard.LogEnds
+	65,  // 148: homeport.shard.State.outbox_keys:type_name -> homeport.shard.KeyAges
+	65,  // 149: homeport.shard.State.inbox_keys:type_name -> homeport.shard.KeyAges
+	64,  // 150: homeport.shard.State.keys_unguarded:type_name -> homeport.shard.LogEnds
+	66,  // 151: homeport.shard.State.key_doubts:type_name -> homeport.shard.KeyDoubts
+	36,  // 152: homeport.shard.State.purges:type_name -> homeport.shard.Purge
+	38,  // 153: homeport.shard.State.log_purges:type_name -> homeport.shard.LogPurge
+	38,  // 154: homeport.shard.State.logs_purged:type_name -> homeport.shard.LogPurge
+	38,  // 155: homeport.shard.State.blanking:type_name -> homeport.shard.LogPurge
+	64,  // 156: homeport.shard.State.blanked:type_name -> homeport.shard.LogEnds
+	98,  // 157: homeport.shard.State.loss:type_name -> homeport.v1.LossWindow
+	14,  // 158: homeport.shard.State.backlog:type_name -> homeport.shard.Backlog
+	63,  // 159: homeport.shard.State.replay:type_name -> homeport.shard.Replay
+	25,  // 160: homeport.shard.State.lost_entries:type_name -> homeport.shard.LostEntries
+	62,  // 161: homeport.shard.State.leftovers:type_name -> homeport.shard.Leftover
+	64,  // 162: homeport.shard.Leftover.dropped:type_name -> homeport.shard.LogEnds
+	67,  // 163: homeport.shard.KeyAges.brackets:type_name -> homeport.shard.KeyBracket
+	64,  // 164: homeport.shard.KeyDoubts.through:type_name -> homeport.shard.LogEnds
+	64,  // 165: homeport.shard.GenerationEnd.logs:type_name -> homeport.shard.LogEnds
+	98,  // 166: homeport.shard.TakeoverRecord.loss:type_name -> homeport.v1.LossWindow
+	77,  // 167: homeport.shard.TakeoverRecord.claim_rule:type_name -> homeport.shard.ClaimRule
+	100, // 168: homeport.shard.LossRecord.loss:type_name -> homeport.v1.Loss
+	73,  // 169: homeport.shard.Losses.records:type_name -> homeport.shard.LossRecord
+	101, // 170: homeport.shard.SetIndex.definition:type_name -> homeport.v1.IndexDefinition
+	80,  // 171: homeport.shard.SetIndex.step:type_name -> homeport.shard.IndexStep
+	86,  // 172: homeport.shard.Expire.rows:type_name -> homeport.shard.IndexRow
+	83,  // 173: homeport.shard.Indexes.all:type_name -> homeport.shard.Index
+	101, // 174: homeport.shard.Index.definition:type_name -> homeport.v1.IndexDefinition
+	83,  // 175: homeport.shard.Indexing.was:type_name -> homeport.shard.Index
+	83,  // 176: homeport.shard.Indexing.now:type_name -> homeport.shard.Index
+	86,  // 177: homeport.shard.IndexRows.removed:type_name -> homeport.shard.IndexRow
+	86,  // 178: homeport.shard.IndexRows.added:type_name -> homeport.shard.IndexRow
+	179, // [179:179] is the sub-list for method output_type
+	179, // [179:179] is the sub-list for method input_type
+	179, // [179:179] is the sub-list for extension type_name
+	179, // [179:179] is the sub-list for extension extendee
+	0,   // [0:179] is the sub-list for field type_name
 }
 
 func init() { file_internal_core_shard_shardpb_shard_proto_init() }
@@ -10085,6 +10135,7 @@ func file_internal_core_shard_shardpb_shard_proto_init() {
 		(*Command_EmptyStep)(nil),
 		(*Command_Condemn)(nil),
 		(*Command_PurgeStep)(nil),
+		(*Command_BlankStep)(nil),
 		(*Command_WithheldCommit)(nil),
 		(*Command_Rescue)(nil),
 		(*Command_PreserveLog)(nil),

@@ -358,6 +358,15 @@ func (m *Command_PurgeStep) CloneVT() isCommand_Body {
 	return r
 }
 
+func (m *Command_BlankStep) CloneVT() isCommand_Body {
+	if m == nil {
+		return (*Command_BlankStep)(nil)
+	}
+	r := new(Command_BlankStep)
+	r.BlankStep = m.BlankStep.CloneVT()
+	return r
+}
+
 func (m *Command_WithheldCommit) CloneVT() isCommand_Body {
 	if m == nil {
 		return (*Command_WithheldCommit)(nil)
@@ -1310,6 +1319,7 @@ func (m *Entry) CloneVT() *Entry {
 	r.BytesAdded = m.BytesAdded
 	r.Asked = m.Asked.CloneVT()
 	r.Numbers = m.Numbers.CloneVT()
+	r.Blanked = m.Blanked
 	r.QuotaRequest = m.QuotaRequest
 	r.Incomplete = m.Incomplete
 	r.PieceOf = m.PieceOf.CloneVT()
@@ -2275,6 +2285,8 @@ func (m *State) CloneVT() *State {
 	r.AllEmptied = m.AllEmptied
 	r.HasDeletions = m.HasDeletions
 	r.LogsPurged = m.LogsPurged.CloneVT()
+	r.Blanking = m.Blanking.CloneVT()
+	r.Blanked = m.Blanked.CloneVT()
 	r.Common = m.Common
 	r.InboxCommon = m.InboxCommon
 	r.Snapshot = m.Snapshot
@@ -4303,6 +4315,33 @@ func (m *Command_IndexStep) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x64
 		i--
 		dAtA[i] = 0x8a
+	}
+	return len(dAtA) - i, nil
+}
+func (m *Command_BlankStep) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Command_BlankStep) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.BlankStep != nil {
+		size, err := m.BlankStep.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x70
+		i--
+		dAtA[i] = 0xc2
+	} else {
+		i = protohelpers.EncodeVarint(dAtA, i, 0)
+		i--
+		dAtA[i] = 0x70
+		i--
+		dAtA[i] = 0xc2
 	}
 	return len(dAtA) - i, nil
 }
@@ -6592,6 +6631,18 @@ func (m *Entry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Blanked {
+		i--
+		if m.Blanked {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x70
+		i--
+		dAtA[i] = 0xc0
 	}
 	if m.Removal != nil {
 		size, err := m.Removal.MarshalToSizedBufferVT(dAtA[:i])
@@ -9412,6 +9463,30 @@ func (m *State) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x79
 		i--
 		dAtA[i] = 0xa0
+	}
+	if m.Blanked != nil {
+		size, err := m.Blanked.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x70
+		i--
+		dAtA[i] = 0xca
+	}
+	if m.Blanking != nil {
+		size, err := m.Blanking.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x70
+		i--
+		dAtA[i] = 0xc2
 	}
 	if m.IndexFrom != nil {
 		i -= len(*m.IndexFrom)
@@ -12337,6 +12412,20 @@ func (m *Command_IndexStep) SizeVT() (n int) {
 	}
 	return n
 }
+func (m *Command_BlankStep) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.BlankStep != nil {
+		l = m.BlankStep.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	} else {
+		n += 3
+	}
+	return n
+}
 func (m *Command_Expire) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -13432,6 +13521,9 @@ func (m *Entry) SizeVT() (n int) {
 	if m.Removal != nil {
 		l = m.Removal.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Blanked {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -14607,6 +14699,14 @@ func (m *State) SizeVT() (n int) {
 	}
 	if m.IndexFrom != nil {
 		l = len(*m.IndexFrom)
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Blanking != nil {
+		l = m.Blanking.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Blanked != nil {
+		l = m.Blanked.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.ExpiresRecords {
@@ -17408,6 +17508,47 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 					return err
 				}
 				m.Body = &Command_IndexStep{IndexStep: v}
+			}
+			iNdEx = postIndex
+		case 1800:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BlankStep", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Body.(*Command_BlankStep); ok {
+				if err := oneof.BlankStep.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &Step{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Body = &Command_BlankStep{BlankStep: v}
 			}
 			iNdEx = postIndex
 		case 1940:
@@ -23902,6 +24043,26 @@ func (m *Entry) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 1800:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Blanked", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Blanked = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -31544,6 +31705,78 @@ func (m *State) UnmarshalVT(dAtA []byte) error {
 			s := string(dAtA[iNdEx:postIndex])
 			m.IndexFrom = &s
 			iNdEx = postIndex
+		case 1800:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Blanking", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Blanking == nil {
+				m.Blanking = &LogPurge{}
+			}
+			if err := m.Blanking.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 1801:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Blanked", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Blanked == nil {
+				m.Blanked = &LogEnds{}
+			}
+			if err := m.Blanked.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		case 1940:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ExpiresRecords", wireType)
@@ -37448,6 +37681,47 @@ func (m *Command) UnmarshalVTUnsafe(dAtA []byte) error {
 					return err
 				}
 				m.Body = &Command_IndexStep{IndexStep: v}
+			}
+			iNdEx = postIndex
+		case 1800:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BlankStep", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Body.(*Command_BlankStep); ok {
+				if err := oneof.BlankStep.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &Step{}
+				if err := v.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Body = &Command_BlankStep{BlankStep: v}
 			}
 			iNdEx = postIndex
 		case 1940:
@@ -43967,6 +44241,26 @@ func (m *Entry) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 1800:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Blanked", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Blanked = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -51607,6 +51901,78 @@ func (m *State) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			s := stringValue
 			m.IndexFrom = &s
+			iNdEx = postIndex
+		case 1800:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Blanking", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Blanking == nil {
+				m.Blanking = &LogPurge{}
+			}
+			if err := m.Blanking.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 1801:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Blanked", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Blanked == nil {
+				m.Blanked = &LogEnds{}
+			}
+			if err := m.Blanked.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
 			iNdEx = postIndex
 		case 1940:
 			if wireType != 0 {
