@@ -64,7 +64,7 @@ var feedMutants = []mutant{
 	},
 	{
 		"feed: pass over what was trimmed",
-		[]edit{{"shard/reads/feed_logs.go", "f.fallBehind()", "f.place.At.Raise(origin, f.View.Log(origin).Trimmed)"}},
+		[]edit{{"shard/reads/feed_logs.go", "them.\n\t\t\tf.fallBehind()", "them.\nf.place.At.Raise(origin, f.View.Log(origin).Trimmed)"}},
 		feedStory("TestASlowConsumerGetsAReset"),
 	},
 	{
