@@ -21,16 +21,16 @@ import (
 const (
 	period = 50 * time.Millisecond
 	// Threads are strained in a period if they are this busy, or if its tick is this late: that has waited behind
-	// something long, or for a core. They are doubled after strainedPeriods in a row.
+	// something long, behind much that is short, or for a core. They are doubled after strainedPeriods in a row.
 	full            = 0.9
-	late            = 8 * time.Millisecond
+	late            = 6 * time.Millisecond
 	strainedPeriods = 2
 	// Threads are given up only after so many periods, down to where they would be this busy.
 	calmPeriods = 20
 	targetLoad  = 0.75
 	// A process that uses fewer cores than light gets one thread. It will need a quarter less, with nobody to wake.
 	light = 1.15
-	// If fewer threads are soon full, the next try waits twice as long, up to so many periods.
+	// If fewer threads are soon strained, the next try waits twice as long, up to so many periods.
 	mostCalmPeriods = 32 * calmPeriods
 )
 
@@ -40,8 +40,10 @@ func Govern(ctx context.Context, least int, resize func(processors int)) {
 	defer func() { runtime.GOMAXPROCS(Limit()) }()
 	g, asked := newGovernor(Limit(), countCores()), time.Now()
 	var slack gauge
+	var collector collector
 	for began, spent := time.Now(), usage.CPU(); ctx.Err() == nil; {
 		time.Sleep(period)
+		GiveWay() // A timer overtakes all that waits for a thread, and the tick is to show how much that is.
 		took, used := time.Since(began), usage.CPU()-spent
 		began, spent = began.Add(took), spent+used
 		slack.observe(began, spent)
@@ -55,7 +57,11 @@ func Govern(ctx context.Context, least int, resize func(processors int)) {
 				resize(Limit())
 			}
 		}
-		runtime.GOMAXPROCS(g.threads)
+		if collector.mayRun() {
+			runtime.GOMAXPROCS(max(g.threads, min(2, g.most)))
+		} else {
+			runtime.GOMAXPROCS(g.threads)
+		}
 	}
 }
 
@@ -85,15 +91,14 @@ func newGovernor(processors, cores int) *governor {
 func (g *governor) observe(cores float64, delay time.Duration) int {
 	g.periods++
 	g.cores += cores
-	isFull := cores > full*float64(g.threads)
-	if isFull || delay > late && g.threads <= 2 {
+	if cores > full*float64(g.threads) || delay > late && g.threads <= 2 {
 		g.strained++
 	} else {
 		g.strained = 0
 	}
 	switch {
 	case g.strained >= strainedPeriods:
-		g.add(isFull)
+		g.add()
 	case g.periods >= g.calm:
 		g.review(g.cores / float64(g.periods))
 	default:
@@ -103,8 +108,8 @@ func (g *governor) observe(cores float64, delay time.Duration) int {
 	return g.threads
 }
 
-func (g *governor) add(wereFull bool) {
-	if wereFull && g.onTrial {
+func (g *governor) add() {
+	if g.onTrial {
 		g.calm = min(2*g.calm, mostCalmPeriods)
 	}
 	g.threads = min(max(2*g.threads, g.several), g.most)

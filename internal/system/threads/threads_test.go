@@ -61,3 +61,25 @@ func TestALoadThatOneThreadCannotQuiteHoldIsTriedLessAndLessOften(t *testing.T) 
 		})
 	}
 }
+
+func TestALargeCollectionIsForeseen(t *testing.T) {
+	const mib = 1 << 20
+	var c collector
+	for i, step := range []struct {
+		cycles, live, goal, used uint64
+		want                     bool
+	}{
+		{0, 100, 1100, 900, false},
+		{0, 100, 1100, 1030, true},
+		{1, 120, 1120, 600, true},
+		{1, 120, 1120, 130, true},
+		{1, 120, 1120, 140, true},
+		{1, 120, 1120, 150, true},
+		{1, 120, 1120, 160, false},
+		{2, 120, 150, 149, false},
+	} {
+		if got := c.observe(step.cycles, step.live*mib, step.goal*mib, step.used*mib); got != step.want {
+			t.Errorf("step %d: %v, want %v", i, got, step.want)
+		}
+	}
+}
