@@ -1,6 +1,7 @@
 package direct
 
 import (
+	"cmp"
 	"errors"
 	"io"
 	"os"
@@ -10,6 +11,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"tidewell.dev/homeport/internal/system/osfs"
 	"tidewell.dev/homeport/internal/vfs"
 )
 
@@ -95,7 +97,7 @@ func (f *file) WriteAt(p []byte, offset int64) (int, error) {
 
 	written, err := fs.queue.write(f.direct, blocks, start)
 	if !written && err == nil {
-		_, err = f.direct.WriteAt(blocks, start)
+		err = f.writeWaiting(blocks, start)
 	}
 	if err != nil {
 		return 0, err
@@ -104,6 +106,17 @@ func (f *file) WriteAt(p []byte, offset int64) (int, error) {
 	fs.last = f
 	fs.start = start
 	return len(p), nil
+}
+
+func (f *file) writeWaiting(blocks []byte, offset int64) error {
+	for len(blocks) > 0 {
+		n, err := osfs.WriteToDisk(f.direct.Fd(), blocks, offset)
+		if n == 0 {
+			return &os.PathError{Op: "write", Path: f.direct.Name(), Err: cmp.Or(err, io.ErrShortWrite)}
+		}
+		blocks, offset = blocks[n:], offset+int64(n)
+	}
+	return nil
 }
 
 // room returns n bytes of aligned memory, which may be those of the last write.

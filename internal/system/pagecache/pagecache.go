@@ -68,6 +68,11 @@ func (f *file) ReadAt(p []byte, offset int64) (int, error) {
 	if f.readCached(p, offset) {
 		return len(p), nil
 	}
+	if len(p) > 0 && len(p) <= mostBytes && !f.fs.unable.Load() {
+		if n, _ := osfs.ReadFromDisk(f.fd, p, offset); n == len(p) { // Otherwise the usual call says what is wrong.
+			return n, nil
+		}
+	}
 	return f.File.ReadAt(p, offset)
 }
 
