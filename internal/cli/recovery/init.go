@@ -75,7 +75,7 @@ func awaitFirstLease(s *session.Session) error {
 	defer cancel()
 	for {
 		regions, err := readBothRegions(s)
-		if err != nil || regions.Writable() {
+		if err != nil || regions.ShardsWritable() {
 			return err
 		}
 		if !clock.Sleep(ctx, lookEvery) {

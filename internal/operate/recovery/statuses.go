@@ -70,14 +70,12 @@ func (s Statuses) deposed(region pb.Region) bool {
 // Writers returns the regions that answer, and have not been taken over by one that does.
 func (s Statuses) Writers() []pb.Region { return slices.DeleteFunc(s.answering(), s.deposed) }
 
-// Writable reports whether every tenant is owned by a shard whose leader has the right to write.
-func (s Statuses) Writable() bool {
+// ShardsWritable reports whether every shard of every writer has a leader with the right to write.
+func (s Statuses) ShardsWritable() bool {
 	writers := s.Writers()
 	if len(writers) == 0 || len(writers) == 1 && s[writers[0]].Deposed != writers[0].Other() {
 		return false
 	}
-	owned, known := map[uint32]uint64{}, map[uint32]uint64{}
-	unsent, inTransit := map[uint32]uint64{}, map[uint32]bool{}
 	for _, region := range writers {
 		if len(s[region].Shards) != int(s[region].ShardCount) {
 			return false
@@ -87,6 +85,21 @@ func (s Statuses) Writable() bool {
 			if !shard.Writable || !tookOver {
 				return false
 			}
+		}
+	}
+	return true
+}
+
+// Writable reports whether every tenant is owned by such a shard. One that is just being created may not seem so.
+func (s Statuses) Writable() bool {
+	if !s.ShardsWritable() {
+		return false
+	}
+	writers := s.Writers()
+	owned, known := map[uint32]uint64{}, map[uint32]uint64{}
+	unsent, inTransit := map[uint32]uint64{}, map[uint32]bool{}
+	for _, region := range writers {
+		for _, shard := range s[region].Shards {
 			owned[shard.Shard] += shard.TenantsOwned
 			if len(writers) == 2 && !shard.Linked {
 				unsent[shard.Shard] += shard.BacklogEvents
