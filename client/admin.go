@@ -112,9 +112,29 @@ func (c *Client) EndCredential(ctx context.Context, name string) (provisional bo
 }
 
 // Credentials returns the credentials that the region knows, revoked ones included.
-func (c *Client) Credentials(ctx context.Context) ([]*pb.Credential, error) {
-	response, err := c.Do(ctx, &pb.Request{Body: &pb.Request_ListCredentials{ListCredentials: &pb.ListCredentialsRequest{}}})
-	return response.GetListCredentials().GetItems(), err
+func (c *Client) Credentials(ctx context.Context) (all []*pb.Credential, _ error) {
+	for q := (&pb.ListCredentialsRequest{Limit: limits.PageItems}); ; {
+		page, err := c.listCredentials(ctx, q)
+		if err != nil {
+			return nil, err
+		}
+		all = append(all, page.Items...)
+		if page.Next == "" {
+			return all, nil
+		}
+		q = &pb.ListCredentialsRequest{Cursor: page.Next, Limit: q.Limit}
+	}
+}
+
+// CredentialsNamed is Credentials for one name, and so returns one or none.
+func (c *Client) CredentialsNamed(ctx context.Context, name string) ([]*pb.Credential, error) {
+	page, err := c.listCredentials(ctx, &pb.ListCredentialsRequest{Name: name})
+	return page.Items, err
+}
+
+func (c *Client) listCredentials(ctx context.Context, q *pb.ListCredentialsRequest) (*pb.ListCredentialsResponse, error) {
+	response, err := c.Do(ctx, &pb.Request{Body: &pb.Request_ListCredentials{ListCredentials: q}})
+	return q.Page(response.GetListCredentials()), err
 }
 
 // Audit yields the region's record of operators' actions, newest first.

@@ -84,10 +84,16 @@ func Page(limit uint32) int { return int(min(cmp.Or(limit, DefaultPageItems), Pa
 // What a region's directory may hold.
 const (
 	Nodes             = 4096
-	Credentials       = 100_000 // that were ever put; revoking is never refused
-	RunningOperations = 64      // moves and failbacks, and as many replays
-	RunningDeletions  = 500     // They wait for as long as the other region is away.
+	RunningOperations = 64  // moves and failbacks, and as many replays
+	RunningDeletions  = 500 // They wait for as long as the other region is away.
 	KeptOperations    = 1000
+)
+
+// Credentials is how many may ever be put, and CredentialBytes what they may take. Revoking is never refused.
+const (
+	Credentials              = 400_000
+	CredentialBytes          = 44 << 20
+	CredentialsBeforeUpgrade = 100_000
 )
 
 // Shards is the most shards that a cluster may be created with.

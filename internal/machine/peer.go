@@ -71,6 +71,7 @@ const (
 	TopicArriving    Topic = 32 // the transport's own notice that more of a large TopicMirror message has come
 	TopicKnock       Topic = 26 // the directory's test of whether a node can be dialled
 	TopicKnockAnswer Topic = 27 // that it can
+	TopicPieces      Topic = 40 // long lists of credentials, from either region
 )
 
 // ArrivingBytes is how much comes between two notices of TopicArriving. The last part, which is at least as long, is
@@ -114,7 +115,7 @@ func (t Topic) Lane() Lane {
 		return LaneReads
 	case TopicRemotePage:
 		return LanePages
-	case TopicSnapshot, TopicSeed, TopicRemoteBody, TopicTopology, TopicRepair, TopicGap, TopicParcel:
+	case TopicSnapshot, TopicSeed, TopicRemoteBody, TopicTopology, TopicRepair, TopicGap, TopicParcel, TopicPieces:
 		return LaneBulk
 	case TopicKnock:
 		return LaneKnock
@@ -132,7 +133,7 @@ func (t Topic) Allowed(from, to Site) bool {
 		return true
 	case TopicParcel:
 		return (from == Witness) != (to == Witness)
-	case TopicRepair:
+	case TopicRepair, TopicPieces:
 		return from != Witness && to != Witness
 	case TopicTopology, TopicMirror, TopicMirrorBeat, TopicRemoteWrite, TopicRemoteBody, TopicRemoteView, TopicRemoteRead, TopicRemotePage, TopicSeed:
 		return from != to && from != Witness && to != Witness

@@ -14,9 +14,12 @@ The processor time of one more credential on three simulated nodes, in ms. These
 | 12,000 | 21, 17, 22 | 1.6, 2.0, 2.2 |
 | 90,000 | 256, 290, 302 | 13, 14, 15 |
 
-**Left.** The limit is still 100,000 that were ever put, and a large platform needs 200,000. A node that is far behind gets both regions' whole lists in one message, which must stay under 64 MiB.
-To raise the limit, that has to come in pieces. Each page of a listing, and each `homeport credential create`, also still fetches the whole list.
+**The limit** was 100,000, since a node that was far behind got both regions' whole lists in one message, on the lane of the heartbeats. A long list is now
+[fetched in pieces](../../internal/core/region/directory/pieces.go), merged in pieces and listed in pages, and `homeport credential create` asks for one name.
 
-**Test.** `TestSecretsFollowRandomChangesOfTheirList`.
+**Left.** A directory that has lost its disks recalls the whole list in one entry of its log, which sets the present limit of 44 MiB. In several entries, the first would make its version
+pass for recalled, and a change of leader would then lose the rest. Each change still copies the list's pointers, and each node rewrites its file of maps once a second while they change.
+
+**Tests.** `TestSecretsFollowRandomChangesOfTheirList`, `TestALongListOfCredentialsTravelsInPieces`.
 
 **Found by** a trial as a new user, made by a model.

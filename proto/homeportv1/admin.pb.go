@@ -4840,8 +4840,13 @@ func (x *RevokeCredentialRequest) GetName() string {
 	return ""
 }
 
+// ListCredentialsRequest lists in order of name. With no limit, it gives all that follow the cursor.
 type ListCredentialsRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Cursor string                 `protobuf:"bytes,1,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	Limit  uint32                 `protobuf:"varint,2,opt,name=limit,proto3" json:"limit,omitempty"`
+	// Only the credential of this name.
+	Name          string `protobuf:"bytes,3,opt,name=name,proto3" json:"name,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4876,9 +4881,31 @@ func (*ListCredentialsRequest) Descriptor() ([]byte, []int) {
 	return file_homeportv1_admin_proto_rawDescGZIP(), []int{57}
 }
 
+func (x *ListCredentialsRequest) GetCursor() string {
+	if x != nil {
+		return x.Cursor
+	}
+	return ""
+}
+
+func (x *ListCredentialsRequest) GetLimit() uint32 {
+	if x != nil {
+		return x.Limit
+	}
+	return 0
+}
+
+func (x *ListCredentialsRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
 type ListCredentialsResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Items         []*Credential          `protobuf:"bytes,1,rep,name=items,proto3" json:"items,omitempty"`
+	Next          string                 `protobuf:"bytes,2,opt,name=next,proto3" json:"next,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4918,6 +4945,13 @@ func (x *ListCredentialsResponse) GetItems() []*Credential {
 		return x.Items
 	}
 	return nil
+}
+
+func (x *ListCredentialsResponse) GetNext() string {
+	if x != nil {
+		return x.Next
+	}
+	return ""
 }
 
 type ListAuditRequest struct {
@@ -5508,10 +5542,14 @@ const file_homeportv1_admin_proto_rawDesc = "" +
 	"credential\x18\x01 \x01(\v2\x17.homeport.v1.CredentialR\n" +
 	"credential\"-\n" +
 	"\x17RevokeCredentialRequest\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\"\x18\n" +
-	"\x16ListCredentialsRequest\"H\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\"Z\n" +
+	"\x16ListCredentialsRequest\x12\x16\n" +
+	"\x06cursor\x18\x01 \x01(\tR\x06cursor\x12\x14\n" +
+	"\x05limit\x18\x02 \x01(\rR\x05limit\x12\x12\n" +
+	"\x04name\x18\x03 \x01(\tR\x04name\"\\\n" +
 	"\x17ListCredentialsResponse\x12-\n" +
-	"\x05items\x18\x01 \x03(\v2\x17.homeport.v1.CredentialR\x05items\"@\n" +
+	"\x05items\x18\x01 \x03(\v2\x17.homeport.v1.CredentialR\x05items\x12\x12\n" +
+	"\x04next\x18\x02 \x01(\tR\x04next\"@\n" +
 	"\x10ListAuditRequest\x12\x16\n" +
 	"\x06cursor\x18\x01 \x01(\tR\x06cursor\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\"W\n" +

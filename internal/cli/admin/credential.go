@@ -77,7 +77,9 @@ func credentialRotateCommand() *cobra.Command {
 // findCredential returns the credential of that name, if any, and a region that has it, or else one that answers. It
 // fails if the regions disagree on what the name may do, since a new token could then give its holder another's rights.
 func findCredential(s *session.Session, name string) (*client.Client, *pb.Credential, error) {
-	lists, err := session.AskForLists(s, (*client.Client).Credentials)
+	lists, err := session.AskForLists(s, func(c *client.Client, ctx context.Context) ([]*pb.Credential, error) {
+		return c.CredentialsNamed(ctx, name)
+	})
 	if err != nil {
 		return nil, nil, err
 	}

@@ -139,6 +139,8 @@ func (a *agent) update(from machine.Sender, u *directorypb.Update) {
 		if a.ignored == from.Address {
 			a.ignored = ""
 		}
+		a.near.fetcher.cancel()
+		a.remote.fetcher.cancel()
 		a.session, a.ticket, a.leader = a.ticket, a.random(), from.Peer
 	} else if u.Ticket != a.session || from.Peer != a.leader || u.Sequence <= a.sequence {
 		return
@@ -155,8 +157,8 @@ func (a *agent) update(from machine.Sender, u *directorypb.Update) {
 	a.inForce = u.InForce
 	earlier := a.near.clusterMap
 	if from.Name != a.name {
-		a.near.follow(u.Near)
-		a.remote.follow(u.Remote)
+		a.followFrom(from.Peer, &a.near, u.Near)
+		a.followFrom(from.Peer, &a.remote, u.Remote)
 	}
 	a.clusterMapsChanged()
 	near, remote := u.Editions.GetNear(), u.Editions.GetRemote()
@@ -166,12 +168,20 @@ func (a *agent) update(from machine.Sender, u *directorypb.Update) {
 			a.place()
 		}
 	}
-	missed := from.Name != a.name && (near != 0 && near != a.near.edition || remote != 0 && remote != a.remote.edition)
+	missed := from.Name != a.name && (a.near.missed(near) || a.remote.missed(remote))
 	// The controller is waiting to acknowledge a change of credentials until this node reports that it has it.
 	if missed || fresh || !identical(earlier.Credentials, a.near.clusterMap.Credentials) {
 		a.takeStock()
 		a.report(a.editions())
 	}
+}
+
+// followFrom reports a map that had to be fetched. The controller's answer then grants and places by it.
+func (a *agent) followFrom(controller machine.Peer, f *feed, deltas []*directorypb.Delta) {
+	a.takeDeltas(f, controller, deltas, func() bool { return a.controller == nil }, func() {
+		a.clusterMapsChanged()
+		a.report(a.editions())
+	})
 }
 
 // place tells the host of every placement that is sure. The host alone knows which of them are news to it.

@@ -178,20 +178,23 @@ func (c *bootstrapper) tell(to machine.Sender, ask *directorypb.Ask) {
 	t := &directorypb.Tell{Leader: c.liveLeader(), Voters: own.Voters, Version: c.near.clusterMap.Version}
 	t.AwaitedFounders = c.AwaitedFounders()
 	if ask.ClusterMap {
-		t.ClusterMap = c.near.clusterMap
+		t.ClusterMap = c.sendable(c.near.clusterMap)
 	}
 	c.send(to.Peer, &directorypb.Message{Body: &directorypb.Message_Tell{Tell: t}})
+}
+
+// adopt is given another node's map. A node judges directories by its own, so it takes that only if the other cannot form without it.
+func (c *bootstrapper) adopt(told *clusterMap) {
+	seated := slices.Contains(findGroup(told, uint32(replica.DirectoryGroup)).GetNodes(), c.name)
+	if own := c.near.clusterMap; c.needed() && told.GetVersion() > own.Version && (seated || continues(told, own)) {
+		c.near.publish(amended(&clusterMap{}, told), c.random())
+		c.clusterMapsChanged()
+	}
 }
 
 func (c *bootstrapper) told(from machine.Sender, t *directorypb.Tell) {
 	if !c.needed() {
 		return
-	}
-	// A node judges directories by its map, so it takes another's only if that cannot form without it.
-	seated := slices.Contains(findGroup(t.ClusterMap, uint32(replica.DirectoryGroup)).GetNodes(), c.name)
-	if own := c.near.clusterMap; t.ClusterMap.GetVersion() > own.Version && (seated || continues(t.ClusterMap, own)) {
-		c.near.publish(amended(&clusterMap{}, t.ClusterMap), c.random())
-		c.clusterMapsChanged()
 	}
 	c.overhear(from, t.Version)
 	c.answers[from.Name] = t

@@ -194,10 +194,10 @@ func (st *controller) update(c *contact) {
 		u.Introduction = &directorypb.Introduction{History: st.Restart().Nonce, Version: own.Version, Ancestry: own.Ancestry}
 	}
 	if st.published {
-		u.Near, u.Editions.Near = st.near.since(c.editions.Near), st.near.edition
+		u.Near, u.Editions.Near = st.deltasSince(&st.near, c.editions.Near), st.near.edition
 		c.editions.Near, u.CredentialLeaseUntil = st.near.edition, st.grant(c)
 	}
-	u.Remote, u.Editions.Remote = st.remote.since(c.editions.Remote), st.remote.edition
+	u.Remote, u.Editions.Remote = st.deltasSince(&st.remote, c.editions.Remote), st.remote.edition
 	c.editions.Remote = st.remote.edition
 	st.send(c.peer, &directorypb.Message{Body: &directorypb.Message_Update{Update: u}})
 }

@@ -110,7 +110,7 @@ func (st *controller) plan() (*clusterMap, error) {
 		return change, nil
 	}
 	planners := []func() *clusterMap{
-		st.noteRefounding, st.mergeCredentials, st.reviewMembers, st.confirmGroups, st.raiseLevels,
+		st.noteRefounding, st.mergeSomeCredentials, st.reviewMembers, st.confirmGroups, st.raiseLevels,
 		st.giveUpMoves, st.move,
 	}
 	for _, planner := range planners {

@@ -17,19 +17,11 @@ func credentialNumber(i int) *credential {
 
 // BenchmarkPutCredential is the processor time of one more credential, on the three nodes of a region.
 func BenchmarkPutCredential(b *testing.B) {
-	for _, count := range []int{100, 12_000, 90_000} {
+	for _, count := range []int{100, 12_000, 200_000} {
 		b.Run(fmt.Sprint(count, " exist"), func(b *testing.B) {
 			r := newRegion(b, newWorld(1), machine.East, "...", 6)
 			r.settle()
-			existing := &clusterMap{}
-			for i := range count {
-				existing.Credentials = append(existing.Credentials, credentialNumber(i))
-			}
-			done := false
-			r.leader().controller.order(r.leader().auditRecord("admin", "credential put", "many"), func(error) { done = true }, func() (*clusterMap, error) { return existing, nil })
-			for !done {
-				r.world.Run(tick)
-			}
+			r.putMany(count)
 			for i := count; b.Loop(); i++ {
 				put := &pb.PutCredentialRequest{Credential: credentialNumber(i)}
 				var answer *pb.Response

@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"tidewell.dev/homeport/internal/limits"
+	"tidewell.dev/homeport/internal/release"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
@@ -53,6 +54,11 @@ func (st *controller) mergeCredentials() *clusterMap {
 	return change
 }
 
+// mergeSomeCredentials keeps each amendment short.
+func (st *controller) mergeSomeCredentials() *clusterMap {
+	return &clusterMap{Credentials: firstPiece(st.mergeCredentials().Credentials)}
+}
+
 // newestSecrets returns, for each name, the secret that was put last among those not revoked.
 func newestSecrets(list []*credential) map[string]*credential {
 	newest := map[string]*credential{}
@@ -82,9 +88,14 @@ func effective(list []*credential) (entries []*credential) {
 	return entries
 }
 
+func firstOfName(list []*credential, name string) int {
+	at, _ := slices.BinarySearchFunc(list, name, func(c *credential, name string) int { return cmp.Compare(c.Name, name) })
+	return at
+}
+
 // entriesOf returns the part of a list that has one name.
 func entriesOf(list []*credential, name string) []*credential {
-	first, _ := slices.BinarySearchFunc(list, name, func(c *credential, name string) int { return cmp.Compare(c.Name, name) })
+	first := firstOfName(list, name)
 	end := first
 	for end < len(list) && list[end].Name == name {
 		end++
@@ -98,8 +109,9 @@ func (st *controller) putCredential(c *credential) (*clusterMap, error) {
 	if c.GetName() == "" || strings.Contains(c.Name, "\x00") || len(c.SecretHash) != sha256.Size {
 		return nil, pb.Errorf(pb.Code_CODE_INVALID, "a credential needs a name and the SHA-256 of its secret")
 	}
-	if len(list) >= limits.Credentials {
-		return nil, pb.Errorf(pb.Code_CODE_CONFLICT, "the cluster has issued its limit of %d credentials", limits.Credentials)
+	st.secrets = cmp.Or(st.secrets, st.view.Load().secrets).following(list)
+	if err := st.refusesMoreCredentials(); err != nil {
+		return nil, err
 	}
 	put := &credential{
 		Name: c.Name, Role: c.Role, Tenant: c.Tenant, SecretHash: c.SecretHash, CreatedUnixMs: st.m.Wall().UnixMilli(),
@@ -117,7 +129,6 @@ func (st *controller) putCredential(c *credential) (*clusterMap, error) {
 			"if it is the same client's, make a credential of another name", c.Name, c.Tenant)
 	}
 	usedBefore := pb.Errorf(pb.Code_CODE_CONFLICT, "that secret has been used before: make a new one")
-	st.secrets = cmp.Or(st.secrets, st.view.Load().secrets).following(list)
 	if slices.ContainsFunc(st.secrets.withHash([sha256.Size]byte(c.SecretHash)), func(o *credential) bool { return o.Name != c.Name }) {
 		return nil, usedBefore
 	}
@@ -140,11 +151,41 @@ func (st *controller) putCredential(c *credential) (*clusterMap, error) {
 	return change, nil
 }
 
+// refusesMoreCredentials keeps the list within one entry of the log, in which a directory that has lost it recalls it.
+// The previous release also sends both regions' lists in one message.
+func (st *controller) refusesMoreCredentials() error {
+	switch count := len(st.secrets.list); {
+	case count >= limits.Credentials || st.secrets.bytes >= limits.CredentialBytes:
+		return pb.Errorf(pb.Code_CODE_CONFLICT, "the cluster has issued its limit of %d credentials, or of %d MiB of them",
+			limits.Credentials, limits.CredentialBytes>>20)
+	case count >= limits.CredentialsBeforeUpgrade && st.Level() < release.Rolling:
+		return pb.Errorf(pb.Code_CODE_CONFLICT, "the cluster has issued its limit of %d credentials; `homeport upgrade finish` raises that",
+			limits.CredentialsBeforeUpgrade)
+	}
+	return nil
+}
+
 func (st *controller) revokeCredential(name string) (*clusterMap, error) {
 	if len(entriesOf(st.clusterMap().Credentials, name)) == 0 {
 		return nil, pb.Errorf(pb.Code_CODE_NOT_FOUND, "this region knows no credential named %s", name)
 	}
 	return &clusterMap{Credentials: []*credential{{Name: name, Revoked: true}}}, nil
+}
+
+// pageOfCredentials lists the names that a request asks for.
+func pageOfCredentials(all []*credential, q *pb.ListCredentialsRequest) *pb.ListCredentialsResponse {
+	if q.GetName() != "" {
+		all = entriesOf(all, q.Name)
+	}
+	all = all[firstOfName(all, q.From()):]
+	end := len(all)
+	if q.GetLimit() > 0 { // One name more than the page has shows where the next begins.
+		end = 0
+		for names := uint32(0); names <= q.Limit && end < len(all); names++ {
+			end += len(entriesOf(all[end:], all[end].Name))
+		}
+	}
+	return q.Page(listCredentials(all[:end]))
 }
 
 // listCredentials leaves out the hashes, and the secrets that a rotation replaced.

@@ -15,6 +15,22 @@ type feed struct {
 	clusterMap *clusterMap
 	edition    uint64 // zero only if the cluster map is empty
 	history    []*directorypb.Delta
+	// pinned has editions that readers may be fetching. By the time that they have one, the history may not reach it.
+	pinned []pinnedEdition
+	// fetcher is for the feed's own next edition. Any other change cancels it.
+	fetcher fetcher
+}
+
+type pinnedEdition struct {
+	edition    uint64
+	clusterMap *clusterMap
+}
+
+// pin keeps an edition, if it is the current one.
+func (f *feed) pin(edition uint64) {
+	if n := len(f.pinned); edition == f.edition && (n == 0 || f.pinned[n-1].edition != edition) {
+		f.pinned = append(slices.Delete(f.pinned, 0, max(n+1-mostWithheld, 0)), pinnedEdition{edition, f.clusterMap})
+	}
 }
 
 // publish makes next the current cluster map under a new edition, and reports whether it differs.
@@ -29,6 +45,7 @@ func (f *feed) publish(next *clusterMap, edition uint64) bool {
 		f.remember(&directorypb.Delta{From: f.edition, To: edition, Change: change})
 	}
 	f.clusterMap, f.edition = next, edition
+	f.fetcher.cancel()
 	return true
 }
 
@@ -40,7 +57,17 @@ func (f *feed) since(edition uint64) []*directorypb.Delta {
 	if at := slices.IndexFunc(f.history, func(d *directorypb.Delta) bool { return d.From == edition }); at >= 0 {
 		return f.history[at:]
 	}
+	if at := slices.IndexFunc(f.pinned, func(p pinnedEdition) bool { return p.edition == edition }); at >= 0 {
+		if change, ok := difference(f.pinned[at].clusterMap, f.clusterMap); ok {
+			return []*directorypb.Delta{{From: edition, To: f.edition, Change: change}}
+		}
+	}
 	return []*directorypb.Delta{{To: f.edition, Change: f.clusterMap}}
+}
+
+// missed reports whether the feed lacks an edition that it should have, and is fetching nothing.
+func (f *feed) missed(edition uint64) bool {
+	return edition != 0 && edition != f.edition && !f.fetcher.busy()
 }
 
 // follow applies those of the deltas that fit.
@@ -54,7 +81,10 @@ func (f *feed) follow(deltas []*directorypb.Delta) {
 		case f.edition:
 			f.clusterMap, f.edition = amended(f.clusterMap, d.Change), d.To
 			f.remember(d)
+		default:
+			continue
 		}
+		f.fetcher.cancel()
 	}
 }
 

@@ -87,7 +87,7 @@ func (st *controller) pushRemote() {
 
 func (s *Service) offer(to machine.Peer, edition, nonce uint64) {
 	e := &directorypb.Exchange{
-		Deltas: s.near.since(edition), Edition: s.near.edition, Leading: s.controller != nil, Nonce: nonce,
+		Deltas: s.deltasSince(&s.near, edition), Edition: s.near.edition, Leading: s.controller != nil, Nonce: nonce,
 	}
 	if s.controller != nil {
 		s.controller.describeFounding(e)
@@ -147,7 +147,11 @@ func (st *controller) offered(from machine.Peer, e *directorypb.Exchange) {
 		return // Only a controller may take a cluster map back.
 	}
 	before := st.remote.edition
-	st.remote.follow(e.Deltas)
+	st.takeDeltas(&st.remote, from, e.Deltas, st.current, func() {
+		l.founding = remoteFounding{}
+		st.remoteChanged()
+		st.pull(from)
+	})
 	if e.Leading && e.Edition == st.remote.edition {
 		l.founding = remoteFounding{e.Founding, e.Speaks, e.NamesakeMayRun}
 	} else if st.remote.edition != before {
@@ -160,9 +164,14 @@ func (st *controller) offered(from machine.Peer, e *directorypb.Exchange) {
 		c.told = st.remote.clusterMap.Credentials
 	}
 	if st.remote.edition != before {
-		st.stale, st.unplanned = true, true
-		st.advance()
-	} else if e.Edition != 0 && e.Edition != before && len(e.Deltas) > 0 {
+		st.remoteChanged()
+	}
+	if e.Edition != 0 && e.Edition != st.remote.edition && len(e.Deltas) > 0 && !st.remote.fetcher.busy() {
 		st.pull(from)
 	}
+}
+
+func (st *controller) remoteChanged() {
+	st.stale, st.unplanned = true, true
+	st.advance()
 }

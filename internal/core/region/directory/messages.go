@@ -31,11 +31,31 @@ func (s *Service) receive(from machine.Sender, m *directorypb.Message) {
 	case *directorypb.Message_Ask:
 		s.bootstrapper.tell(from, m.Ask)
 	case *directorypb.Message_Tell:
-		if s.controller != nil {
-			s.controller.recall(m.Tell.ClusterMap)
-			return
+		s.hearTell(from, m.Tell)
+	}
+}
+
+// hearTell acts on a map that is withheld once it has been fetched.
+func (s *Service) hearTell(from machine.Sender, t *directorypb.Tell) {
+	if c := t.ClusterMap; c.GetWithheld() != 0 {
+		t.ClusterMap = nil
+		if !s.recalling.busy() {
+			s.recalling.start(s, from.Peer, c, s.recall)
 		}
-		s.bootstrapper.told(from, m.Tell)
+	}
+	if t.ClusterMap != nil {
+		s.recall(t.ClusterMap)
+	}
+	if s.controller == nil {
+		s.bootstrapper.told(from, t)
+	}
+}
+
+func (s *Service) recall(c *clusterMap) {
+	if s.controller != nil {
+		s.controller.recall(c)
+	} else {
+		s.bootstrapper.adopt(c)
 	}
 }
 

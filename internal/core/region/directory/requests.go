@@ -21,7 +21,7 @@ func (s *Service) Do(actor string, r *pb.Request, reply func(*pb.Response)) {
 		reply(&pb.Response{Body: &pb.Response_ListNodes{ListNodes: st.listNodes()}})
 	case *pb.Request_ListCredentials:
 		all, listed := st.clusterMap().Credentials, &pb.Response_ListCredentials{}
-		s.m.Compute(func() { listed.ListCredentials = listCredentials(all) }, func() { reply(&pb.Response{Body: listed}) })
+		s.m.Compute(func() { listed.ListCredentials = pageOfCredentials(all, r.ListCredentials) }, func() { reply(&pb.Response{Body: listed}) })
 	case *pb.Request_ListAudit:
 		var page *pb.ListAuditResponse
 		var err error

@@ -12,6 +12,8 @@ import (
 type secrets struct {
 	// list is the credentials that it was made of.
 	list []*credential
+	// bytes is their encoded size.
+	bytes int
 	// parts have the effective entries, by hash and then by name.
 	parts [256][]*credential
 }
@@ -32,6 +34,12 @@ func (s *secrets) following(list []*credential) *secrets {
 	changed, gone := replaced(next.list, list)
 	if len(gone) > 0 {
 		*next, changed = secrets{}, list
+	}
+	for _, c := range changed {
+		next.bytes += c.SizeVT()
+		if at, had := slices.BinarySearchFunc(next.list, c, byNameAndHash); had {
+			next.bytes -= next.list[at].SizeVT()
+		}
 	}
 	var entries [len(next.parts)][]*credential
 	for i, c := range changed {

@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"tidewell.dev/homeport/internal/core/call"
 	"tidewell.dev/homeport/internal/core/raft/replica"
 	"tidewell.dev/homeport/internal/core/region/directory/directorypb"
 	"tidewell.dev/homeport/internal/core/region/placement"
@@ -67,6 +68,9 @@ type Service struct {
 	knowsPlace   atomic.Bool
 	pulledAt     machine.Instant // by the other region
 	saved        clusterMapFile
+	pieces       pieces
+	// recalling fetches the cluster map that a node has told of.
+	recalling    fetcher
 	agent        agent
 	bootstrapper bootstrapper
 	state        *state // nil without a replica
@@ -124,6 +128,7 @@ func (s *Service) Start(host *replica.Host) {
 	s.host = host
 	machine.Receive(s.m, machine.TopicDirectory, s.receive)
 	machine.Receive(s.m, machine.TopicTopology, s.receiveRemote)
+	s.pieces.line = call.NewLine(s.m, machine.TopicPieces, s.servePiece)
 	s.m.Handle(machine.TopicKnock, s.answerKnock)
 	s.m.Handle(machine.TopicKnockAnswer, s.knockAnswered)
 	s.started = s.m.Now()
@@ -133,6 +138,7 @@ func (s *Service) Start(host *replica.Host) {
 
 func (s *Service) tick() {
 	s.noticeFreeze()
+	s.forgetWithheld()
 	s.agent.tick()
 	s.bootstrapper.tick()
 	if s.controller != nil {

@@ -49,10 +49,17 @@ func adminRoutes() []*route {
 		method: "GET", path: "/v1/audit", id: "listAudit", summary: "List operators' actions in this region.",
 		parameters: []*parameter{limitParameter, cursorParameter}, gives: ok(message(&pb.ListAuditResponse{})),
 		request: listAudit,
+	}, {
+		method: "GET", path: "/v1/credentials", id: "listCredentials", summary: "List credentials, without their secrets.",
+		parameters: []*parameter{limitParameter, cursorParameter}, gives: ok(message(&pb.ListCredentialsResponse{})),
+		request: func(in *input) *pb.Request {
+			return &pb.Request{Body: &pb.Request_ListCredentials{ListCredentials: listCredentials(in)}}
+		},
+		answer: func(w http.ResponseWriter, in *input, response *pb.Response) {
+			page := listCredentials(in).Page(response.GetListCredentials())
+			respondJSON(w, http.StatusOK, appendMessage(nil, page.ProtoReflect()))
+		},
 	},
-		shortList("/v1/credentials", "listCredentials", "List credentials, without their secrets.",
-			&pb.Request{Body: &pb.Request_ListCredentials{ListCredentials: &pb.ListCredentialsRequest{}}},
-			&pb.ListCredentialsResponse{}),
 		orRemote(shortList("/v1/nodes", "listNodes", "List this region's nodes.",
 			&pb.Request{Body: &pb.Request_ListNodes{ListNodes: &pb.ListNodesRequest{}}}, &pb.ListNodesResponse{})),
 		changeNode("add", "Let a new node join this region.", nodeToAdd{}),
@@ -162,6 +169,10 @@ func revokeCredential(in *input) *pb.Request {
 	return &pb.Request{
 		Body: &pb.Request_RevokeCredential{RevokeCredential: &pb.RevokeCredentialRequest{Name: in.text(credentialParameter)}},
 	}
+}
+
+func listCredentials(in *input) *pb.ListCredentialsRequest {
+	return &pb.ListCredentialsRequest{Cursor: in.text(cursorParameter), Limit: in.limit()}
 }
 
 func listAudit(in *input) *pb.Request {

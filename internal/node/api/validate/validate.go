@@ -117,10 +117,17 @@ func validOrder(request *pb.Request) *pb.Error {
 		return validCredential(body.PutCredential.Credential)
 	case *pb.Request_RevokeCredential:
 		return validCredentialName(body.RevokeCredential.Name)
+	case *pb.Request_ListCredentials:
+		return validListCredentials(body.ListCredentials)
 	case *pb.Request_ListAudit:
 		return validPage(body.ListAudit.Cursor, body.ListAudit.Limit)
 	}
 	return nil
+}
+
+func validListCredentials(q *pb.ListCredentialsRequest) *pb.Error {
+	sound := That(q.HasSoundCursor(), "the cursor is damaged or of another list; send the last page's next exactly as it was given")
+	return cmp.Or(validPage(q.Cursor, q.Limit), sound, validText("a name", q.Name, limits.NameLength))
 }
 
 func validLossIDs(ids []string) *pb.Error {

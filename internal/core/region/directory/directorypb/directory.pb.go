@@ -92,7 +92,9 @@ type ClusterMap struct {
 	// The directory once began from nothing in a region that had shards already, so none of those is new. It is never unset.
 	Refounded bool `protobuf:"varint,185,opt,name=refounded,proto3" json:"refounded,omitempty"`
 	// The histories of the directory whose amendments this map has. Entries only ever rise. See ancestry.go.
-	Ancestry      []*Ancestor `protobuf:"bytes,7,rep,name=ancestry,proto3" json:"ancestry,omitempty"`
+	Ancestry []*Ancestor `protobuf:"bytes,7,rep,name=ancestry,proto3" json:"ancestry,omitempty"`
+	// Only in a message, from feature level 4: the credentials are left out, and are to be fetched under this name. See pieces.go.
+	Withheld      uint64 `protobuf:"fixed64,8,opt,name=withheld,proto3" json:"withheld,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -183,6 +185,119 @@ func (x *ClusterMap) GetAncestry() []*Ancestor {
 	return nil
 }
 
+func (x *ClusterMap) GetWithheld() uint64 {
+	if x != nil {
+		return x.Withheld
+	}
+	return 0
+}
+
+// PieceQuestion travels on TopicPieces, and asks for a part of a list of credentials that was withheld.
+type PieceQuestion struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	List          uint64                 `protobuf:"fixed64,1,opt,name=list,proto3" json:"list,omitempty"`
+	From          uint64                 `protobuf:"varint,2,opt,name=from,proto3" json:"from,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PieceQuestion) Reset() {
+	*x = PieceQuestion{}
+	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PieceQuestion) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PieceQuestion) ProtoMessage() {}
+
+func (x *PieceQuestion) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PieceQuestion.ProtoReflect.Descriptor instead.
+func (*PieceQuestion) Descriptor() ([]byte, []int) {
+	return file_internal_core_region_directory_directorypb_directory_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *PieceQuestion) GetList() uint64 {
+	if x != nil {
+		return x.List
+	}
+	return 0
+}
+
+func (x *PieceQuestion) GetFrom() uint64 {
+	if x != nil {
+		return x.From
+	}
+	return 0
+}
+
+// Piece has no credentials if the list is no longer kept.
+type Piece struct {
+	state         protoimpl.MessageState   `protogen:"open.v1"`
+	Credentials   []*homeportv1.Credential `protobuf:"bytes,1,rep,name=credentials,proto3" json:"credentials,omitempty"`
+	Last          bool                     `protobuf:"varint,2,opt,name=last,proto3" json:"last,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Piece) Reset() {
+	*x = Piece{}
+	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Piece) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Piece) ProtoMessage() {}
+
+func (x *Piece) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Piece.ProtoReflect.Descriptor instead.
+func (*Piece) Descriptor() ([]byte, []int) {
+	return file_internal_core_region_directory_directorypb_directory_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Piece) GetCredentials() []*homeportv1.Credential {
+	if x != nil {
+		return x.Credentials
+	}
+	return nil
+}
+
+func (x *Piece) GetLast() bool {
+	if x != nil {
+		return x.Last
+	}
+	return false
+}
+
 // Ancestor is the last amendment that a cluster map has from one history of a directory.
 type Ancestor struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -194,7 +309,7 @@ type Ancestor struct {
 
 func (x *Ancestor) Reset() {
 	*x = Ancestor{}
-	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[1]
+	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -206,7 +321,7 @@ func (x *Ancestor) String() string {
 func (*Ancestor) ProtoMessage() {}
 
 func (x *Ancestor) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[1]
+	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -219,7 +334,7 @@ func (x *Ancestor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ancestor.ProtoReflect.Descriptor instead.
 func (*Ancestor) Descriptor() ([]byte, []int) {
-	return file_internal_core_region_directory_directorypb_directory_proto_rawDescGZIP(), []int{1}
+	return file_internal_core_region_directory_directorypb_directory_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Ancestor) GetHistory() uint64 {
@@ -249,7 +364,7 @@ type Levels struct {
 
 func (x *Levels) Reset() {
 	*x = Levels{}
-	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[2]
+	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -261,7 +376,7 @@ func (x *Levels) String() string {
 func (*Levels) ProtoMessage() {}
 
 func (x *Levels) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[2]
+	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -274,7 +389,7 @@ func (x *Levels) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Levels.ProtoReflect.Descriptor instead.
 func (*Levels) Descriptor() ([]byte, []int) {
-	return file_internal_core_region_directory_directorypb_directory_proto_rawDescGZIP(), []int{2}
+	return file_internal_core_region_directory_directorypb_directory_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Levels) GetOffered() uint32 {
@@ -321,7 +436,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[3]
+	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -333,7 +448,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[3]
+	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -346,7 +461,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_internal_core_region_directory_directorypb_directory_proto_rawDescGZIP(), []int{3}
+	return file_internal_core_region_directory_directorypb_directory_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Member) GetName() string {
@@ -448,7 +563,7 @@ type Group struct {
 
 func (x *Group) Reset() {
 	*x = Group{}
-	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[4]
+	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -460,7 +575,7 @@ func (x *Group) String() string {
 func (*Group) ProtoMessage() {}
 
 func (x *Group) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[4]
+	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -473,7 +588,7 @@ func (x *Group) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Group.ProtoReflect.Descriptor instead.
 func (*Group) Descriptor() ([]byte, []int) {
-	return file_internal_core_region_directory_directorypb_directory_proto_rawDescGZIP(), []int{4}
+	return file_internal_core_region_directory_directorypb_directory_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Group) GetId() uint32 {
@@ -517,7 +632,7 @@ type Delta struct {
 
 func (x *Delta) Reset() {
 	*x = Delta{}
-	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[5]
+	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -529,7 +644,7 @@ func (x *Delta) String() string {
 func (*Delta) ProtoMessage() {}
 
 func (x *Delta) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[5]
+	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -542,7 +657,7 @@ func (x *Delta) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Delta.ProtoReflect.Descriptor instead.
 func (*Delta) Descriptor() ([]byte, []int) {
-	return file_internal_core_region_directory_directorypb_directory_proto_rawDescGZIP(), []int{5}
+	return file_internal_core_region_directory_directorypb_directory_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Delta) GetFrom() uint64 {
@@ -577,7 +692,7 @@ type Editions struct {
 
 func (x *Editions) Reset() {
 	*x = Editions{}
-	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[6]
+	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -589,7 +704,7 @@ func (x *Editions) String() string {
 func (*Editions) ProtoMessage() {}
 
 func (x *Editions) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[6]
+	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -602,7 +717,7 @@ func (x *Editions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Editions.ProtoReflect.Descriptor instead.
 func (*Editions) Descriptor() ([]byte, []int) {
-	return file_internal_core_region_directory_directorypb_directory_proto_rawDescGZIP(), []int{6}
+	return file_internal_core_region_directory_directorypb_directory_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Editions) GetNear() uint64 {
@@ -637,7 +752,7 @@ type Message struct {
 
 func (x *Message) Reset() {
 	*x = Message{}
-	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[7]
+	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -649,7 +764,7 @@ func (x *Message) String() string {
 func (*Message) ProtoMessage() {}
 
 func (x *Message) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[7]
+	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -662,7 +777,7 @@ func (x *Message) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Message.ProtoReflect.Descriptor instead.
 func (*Message) Descriptor() ([]byte, []int) {
-	return file_internal_core_region_directory_directorypb_directory_proto_rawDescGZIP(), []int{7}
+	return file_internal_core_region_directory_directorypb_directory_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Message) GetBody() isMessage_Body {
@@ -785,7 +900,7 @@ type Hello struct {
 
 func (x *Hello) Reset() {
 	*x = Hello{}
-	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[8]
+	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -797,7 +912,7 @@ func (x *Hello) String() string {
 func (*Hello) ProtoMessage() {}
 
 func (x *Hello) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[8]
+	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -810,7 +925,7 @@ func (x *Hello) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hello.ProtoReflect.Descriptor instead.
 func (*Hello) Descriptor() ([]byte, []int) {
-	return file_internal_core_region_directory_directorypb_directory_proto_rawDescGZIP(), []int{8}
+	return file_internal_core_region_directory_directorypb_directory_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Hello) GetTicket() uint64 {
@@ -870,7 +985,7 @@ type Hint struct {
 
 func (x *Hint) Reset() {
 	*x = Hint{}
-	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[9]
+	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -882,7 +997,7 @@ func (x *Hint) String() string {
 func (*Hint) ProtoMessage() {}
 
 func (x *Hint) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[9]
+	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -895,7 +1010,7 @@ func (x *Hint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hint.ProtoReflect.Descriptor instead.
 func (*Hint) Descriptor() ([]byte, []int) {
-	return file_internal_core_region_directory_directorypb_directory_proto_rawDescGZIP(), []int{9}
+	return file_internal_core_region_directory_directorypb_directory_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Hint) GetLeader() string {
@@ -944,7 +1059,7 @@ type Update struct {
 
 func (x *Update) Reset() {
 	*x = Update{}
-	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[10]
+	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -956,7 +1071,7 @@ func (x *Update) String() string {
 func (*Update) ProtoMessage() {}
 
 func (x *Update) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[10]
+	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -969,7 +1084,7 @@ func (x *Update) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Update.ProtoReflect.Descriptor instead.
 func (*Update) Descriptor() ([]byte, []int) {
-	return file_internal_core_region_directory_directorypb_directory_proto_rawDescGZIP(), []int{10}
+	return file_internal_core_region_directory_directorypb_directory_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Update) GetTicket() uint64 {
@@ -1055,7 +1170,7 @@ type Introduction struct {
 
 func (x *Introduction) Reset() {
 	*x = Introduction{}
-	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[11]
+	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1067,7 +1182,7 @@ func (x *Introduction) String() string {
 func (*Introduction) ProtoMessage() {}
 
 func (x *Introduction) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[11]
+	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1080,7 +1195,7 @@ func (x *Introduction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Introduction.ProtoReflect.Descriptor instead.
 func (*Introduction) Descriptor() ([]byte, []int) {
-	return file_internal_core_region_directory_directorypb_directory_proto_rawDescGZIP(), []int{11}
+	return file_internal_core_region_directory_directorypb_directory_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Introduction) GetHistory() uint64 {
@@ -1132,7 +1247,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[12]
+	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1144,7 +1259,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[12]
+	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1157,7 +1272,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_internal_core_region_directory_directorypb_directory_proto_rawDescGZIP(), []int{12}
+	return file_internal_core_region_directory_directorypb_directory_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Report) GetTicket() uint64 {
@@ -1263,7 +1378,7 @@ type Sickness struct {
 
 func (x *Sickness) Reset() {
 	*x = Sickness{}
-	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[13]
+	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1275,7 +1390,7 @@ func (x *Sickness) String() string {
 func (*Sickness) ProtoMessage() {}
 
 func (x *Sickness) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[13]
+	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1288,7 +1403,7 @@ func (x *Sickness) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sickness.ProtoReflect.Descriptor instead.
 func (*Sickness) Descriptor() ([]byte, []int) {
-	return file_internal_core_region_directory_directorypb_directory_proto_rawDescGZIP(), []int{13}
+	return file_internal_core_region_directory_directorypb_directory_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Sickness) GetCause() uint32 {
@@ -1324,7 +1439,7 @@ type Work struct {
 
 func (x *Work) Reset() {
 	*x = Work{}
-	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[14]
+	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1336,7 +1451,7 @@ func (x *Work) String() string {
 func (*Work) ProtoMessage() {}
 
 func (x *Work) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[14]
+	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1349,7 +1464,7 @@ func (x *Work) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Work.ProtoReflect.Descriptor instead.
 func (*Work) Descriptor() ([]byte, []int) {
-	return file_internal_core_region_directory_directorypb_directory_proto_rawDescGZIP(), []int{14}
+	return file_internal_core_region_directory_directorypb_directory_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Work) GetShards() []*ShardWork {
@@ -1376,7 +1491,7 @@ type ShardWork struct {
 
 func (x *ShardWork) Reset() {
 	*x = ShardWork{}
-	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[15]
+	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1388,7 +1503,7 @@ func (x *ShardWork) String() string {
 func (*ShardWork) ProtoMessage() {}
 
 func (x *ShardWork) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[15]
+	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1401,7 +1516,7 @@ func (x *ShardWork) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardWork.ProtoReflect.Descriptor instead.
 func (*ShardWork) Descriptor() ([]byte, []int) {
-	return file_internal_core_region_directory_directorypb_directory_proto_rawDescGZIP(), []int{15}
+	return file_internal_core_region_directory_directorypb_directory_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ShardWork) GetShard() uint32 {
@@ -1440,7 +1555,7 @@ type Holdings struct {
 
 func (x *Holdings) Reset() {
 	*x = Holdings{}
-	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[16]
+	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1452,7 +1567,7 @@ func (x *Holdings) String() string {
 func (*Holdings) ProtoMessage() {}
 
 func (x *Holdings) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[16]
+	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1465,7 +1580,7 @@ func (x *Holdings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Holdings.ProtoReflect.Descriptor instead.
 func (*Holdings) Descriptor() ([]byte, []int) {
-	return file_internal_core_region_directory_directorypb_directory_proto_rawDescGZIP(), []int{16}
+	return file_internal_core_region_directory_directorypb_directory_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Holdings) GetRevision() uint64 {
@@ -1555,7 +1670,7 @@ type Replica struct {
 
 func (x *Replica) Reset() {
 	*x = Replica{}
-	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[17]
+	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1567,7 +1682,7 @@ func (x *Replica) String() string {
 func (*Replica) ProtoMessage() {}
 
 func (x *Replica) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[17]
+	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1580,7 +1695,7 @@ func (x *Replica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Replica.ProtoReflect.Descriptor instead.
 func (*Replica) Descriptor() ([]byte, []int) {
-	return file_internal_core_region_directory_directorypb_directory_proto_rawDescGZIP(), []int{17}
+	return file_internal_core_region_directory_directorypb_directory_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Replica) GetGroup() uint32 {
@@ -1643,7 +1758,7 @@ type Ask struct {
 
 func (x *Ask) Reset() {
 	*x = Ask{}
-	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[18]
+	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1655,7 +1770,7 @@ func (x *Ask) String() string {
 func (*Ask) ProtoMessage() {}
 
 func (x *Ask) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[18]
+	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1668,7 +1783,7 @@ func (x *Ask) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ask.ProtoReflect.Descriptor instead.
 func (*Ask) Descriptor() ([]byte, []int) {
-	return file_internal_core_region_directory_directorypb_directory_proto_rawDescGZIP(), []int{18}
+	return file_internal_core_region_directory_directorypb_directory_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Ask) GetClusterMap() bool {
@@ -1694,7 +1809,7 @@ type Tell struct {
 
 func (x *Tell) Reset() {
 	*x = Tell{}
-	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[19]
+	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1706,7 +1821,7 @@ func (x *Tell) String() string {
 func (*Tell) ProtoMessage() {}
 
 func (x *Tell) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[19]
+	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1719,7 +1834,7 @@ func (x *Tell) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tell.ProtoReflect.Descriptor instead.
 func (*Tell) Descriptor() ([]byte, []int) {
-	return file_internal_core_region_directory_directorypb_directory_proto_rawDescGZIP(), []int{19}
+	return file_internal_core_region_directory_directorypb_directory_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Tell) GetClusterMap() *ClusterMap {
@@ -1782,7 +1897,7 @@ type Exchange struct {
 
 func (x *Exchange) Reset() {
 	*x = Exchange{}
-	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[20]
+	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1794,7 +1909,7 @@ func (x *Exchange) String() string {
 func (*Exchange) ProtoMessage() {}
 
 func (x *Exchange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[20]
+	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1807,7 +1922,7 @@ func (x *Exchange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Exchange.ProtoReflect.Descriptor instead.
 func (*Exchange) Descriptor() ([]byte, []int) {
-	return file_internal_core_region_directory_directorypb_directory_proto_rawDescGZIP(), []int{20}
+	return file_internal_core_region_directory_directorypb_directory_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Exchange) GetPull() uint64 {
@@ -1877,7 +1992,7 @@ type Saved struct {
 
 func (x *Saved) Reset() {
 	*x = Saved{}
-	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[21]
+	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1889,7 +2004,7 @@ func (x *Saved) String() string {
 func (*Saved) ProtoMessage() {}
 
 func (x *Saved) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[21]
+	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1902,7 +2017,7 @@ func (x *Saved) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Saved.ProtoReflect.Descriptor instead.
 func (*Saved) Descriptor() ([]byte, []int) {
-	return file_internal_core_region_directory_directorypb_directory_proto_rawDescGZIP(), []int{21}
+	return file_internal_core_region_directory_directorypb_directory_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Saved) GetNear() *ClusterMap {
@@ -1936,7 +2051,7 @@ type Command struct {
 
 func (x *Command) Reset() {
 	*x = Command{}
-	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[22]
+	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1948,7 +2063,7 @@ func (x *Command) String() string {
 func (*Command) ProtoMessage() {}
 
 func (x *Command) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[22]
+	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1961,7 +2076,7 @@ func (x *Command) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Command.ProtoReflect.Descriptor instead.
 func (*Command) Descriptor() ([]byte, []int) {
-	return file_internal_core_region_directory_directorypb_directory_proto_rawDescGZIP(), []int{22}
+	return file_internal_core_region_directory_directorypb_directory_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Command) GetId() uint64 {
@@ -2018,7 +2133,7 @@ type Swap struct {
 
 func (x *Swap) Reset() {
 	*x = Swap{}
-	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[23]
+	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2030,7 +2145,7 @@ func (x *Swap) String() string {
 func (*Swap) ProtoMessage() {}
 
 func (x *Swap) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[23]
+	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2043,7 +2158,7 @@ func (x *Swap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Swap.ProtoReflect.Descriptor instead.
 func (*Swap) Descriptor() ([]byte, []int) {
-	return file_internal_core_region_directory_directorypb_directory_proto_rawDescGZIP(), []int{23}
+	return file_internal_core_region_directory_directorypb_directory_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Swap) GetName() string {
@@ -2077,7 +2192,7 @@ type Document struct {
 
 func (x *Document) Reset() {
 	*x = Document{}
-	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[24]
+	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2089,7 +2204,7 @@ func (x *Document) String() string {
 func (*Document) ProtoMessage() {}
 
 func (x *Document) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[24]
+	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2102,7 +2217,7 @@ func (x *Document) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Document.ProtoReflect.Descriptor instead.
 func (*Document) Descriptor() ([]byte, []int) {
-	return file_internal_core_region_directory_directorypb_directory_proto_rawDescGZIP(), []int{24}
+	return file_internal_core_region_directory_directorypb_directory_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Document) GetVersion() uint64 {
@@ -2142,7 +2257,7 @@ type Counters struct {
 
 func (x *Counters) Reset() {
 	*x = Counters{}
-	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[25]
+	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2154,7 +2269,7 @@ func (x *Counters) String() string {
 func (*Counters) ProtoMessage() {}
 
 func (x *Counters) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[25]
+	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2167,7 +2282,7 @@ func (x *Counters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Counters.ProtoReflect.Descriptor instead.
 func (*Counters) Descriptor() ([]byte, []int) {
-	return file_internal_core_region_directory_directorypb_directory_proto_rawDescGZIP(), []int{25}
+	return file_internal_core_region_directory_directorypb_directory_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Counters) GetClusterMapVersion() uint64 {
@@ -2237,7 +2352,7 @@ var File_internal_core_region_directory_directorypb_directory_proto protoreflect
 
 const file_internal_core_region_directory_directorypb_directory_proto_rawDesc = "" +
 	"\n" +
-	":internal/core/region/directory/directorypb/directory.proto\x12\x12homeport.directory\x1a\x16homeportv1/admin.proto\"\xf1\x02\n" +
+	":internal/core/region/directory/directorypb/directory.proto\x12\x12homeport.directory\x1a\x16homeportv1/admin.proto\"\x8d\x03\n" +
 	"\n" +
 	"ClusterMap\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x124\n" +
@@ -2247,7 +2362,14 @@ const file_internal_core_region_directory_directorypb_directory_proto_rawDesc = 
 	"\aremoved\x18\x05 \x03(\tR\aremoved\x122\n" +
 	"\x06levels\x18\x06 \x01(\v2\x1a.homeport.directory.LevelsR\x06levels\x12\x1d\n" +
 	"\trefounded\x18\xb9\x01 \x01(\bR\trefounded\x128\n" +
-	"\bancestry\x18\a \x03(\v2\x1c.homeport.directory.AncestorR\bancestry\">\n" +
+	"\bancestry\x18\a \x03(\v2\x1c.homeport.directory.AncestorR\bancestry\x12\x1a\n" +
+	"\bwithheld\x18\b \x01(\x06R\bwithheld\"7\n" +
+	"\rPieceQuestion\x12\x12\n" +
+	"\x04list\x18\x01 \x01(\x06R\x04list\x12\x12\n" +
+	"\x04from\x18\x02 \x01(\x04R\x04from\"V\n" +
+	"\x05Piece\x129\n" +
+	"\vcredentials\x18\x01 \x03(\v2\x17.homeport.v1.CredentialR\vcredentials\x12\x12\n" +
+	"\x04last\x18\x02 \x01(\bR\x04last\">\n" +
 	"\bAncestor\x12\x18\n" +
 	"\ahistory\x18\x01 \x01(\x06R\ahistory\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\"U\n" +
@@ -2426,80 +2548,83 @@ func file_internal_core_region_directory_directorypb_directory_proto_rawDescGZIP
 }
 
 var file_internal_core_region_directory_directorypb_directory_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_core_region_directory_directorypb_directory_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
+var file_internal_core_region_directory_directorypb_directory_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
 var file_internal_core_region_directory_directorypb_directory_proto_goTypes = []any{
 	(Duty)(0),                      // 0: homeport.directory.Duty
 	(*ClusterMap)(nil),             // 1: homeport.directory.ClusterMap
-	(*Ancestor)(nil),               // 2: homeport.directory.Ancestor
-	(*Levels)(nil),                 // 3: homeport.directory.Levels
-	(*Member)(nil),                 // 4: homeport.directory.Member
-	(*Group)(nil),                  // 5: homeport.directory.Group
-	(*Delta)(nil),                  // 6: homeport.directory.Delta
-	(*Editions)(nil),               // 7: homeport.directory.Editions
-	(*Message)(nil),                // 8: homeport.directory.Message
-	(*Hello)(nil),                  // 9: homeport.directory.Hello
-	(*Hint)(nil),                   // 10: homeport.directory.Hint
-	(*Update)(nil),                 // 11: homeport.directory.Update
-	(*Introduction)(nil),           // 12: homeport.directory.Introduction
-	(*Report)(nil),                 // 13: homeport.directory.Report
-	(*Sickness)(nil),               // 14: homeport.directory.Sickness
-	(*Work)(nil),                   // 15: homeport.directory.Work
-	(*ShardWork)(nil),              // 16: homeport.directory.ShardWork
-	(*Holdings)(nil),               // 17: homeport.directory.Holdings
-	(*Replica)(nil),                // 18: homeport.directory.Replica
-	(*Ask)(nil),                    // 19: homeport.directory.Ask
-	(*Tell)(nil),                   // 20: homeport.directory.Tell
-	(*Exchange)(nil),               // 21: homeport.directory.Exchange
-	(*Saved)(nil),                  // 22: homeport.directory.Saved
-	(*Command)(nil),                // 23: homeport.directory.Command
-	(*Swap)(nil),                   // 24: homeport.directory.Swap
-	(*Document)(nil),               // 25: homeport.directory.Document
-	(*Counters)(nil),               // 26: homeport.directory.Counters
-	(*homeportv1.Credential)(nil),  // 27: homeport.v1.Credential
-	(*homeportv1.AuditRecord)(nil), // 28: homeport.v1.AuditRecord
+	(*PieceQuestion)(nil),          // 2: homeport.directory.PieceQuestion
+	(*Piece)(nil),                  // 3: homeport.directory.Piece
+	(*Ancestor)(nil),               // 4: homeport.directory.Ancestor
+	(*Levels)(nil),                 // 5: homeport.directory.Levels
+	(*Member)(nil),                 // 6: homeport.directory.Member
+	(*Group)(nil),                  // 7: homeport.directory.Group
+	(*Delta)(nil),                  // 8: homeport.directory.Delta
+	(*Editions)(nil),               // 9: homeport.directory.Editions
+	(*Message)(nil),                // 10: homeport.directory.Message
+	(*Hello)(nil),                  // 11: homeport.directory.Hello
+	(*Hint)(nil),                   // 12: homeport.directory.Hint
+	(*Update)(nil),                 // 13: homeport.directory.Update
+	(*Introduction)(nil),           // 14: homeport.directory.Introduction
+	(*Report)(nil),                 // 15: homeport.directory.Report
+	(*Sickness)(nil),               // 16: homeport.directory.Sickness
+	(*Work)(nil),                   // 17: homeport.directory.Work
+	(*ShardWork)(nil),              // 18: homeport.directory.ShardWork
+	(*Holdings)(nil),               // 19: homeport.directory.Holdings
+	(*Replica)(nil),                // 20: homeport.directory.Replica
+	(*Ask)(nil),                    // 21: homeport.directory.Ask
+	(*Tell)(nil),                   // 22: homeport.directory.Tell
+	(*Exchange)(nil),               // 23: homeport.directory.Exchange
+	(*Saved)(nil),                  // 24: homeport.directory.Saved
+	(*Command)(nil),                // 25: homeport.directory.Command
+	(*Swap)(nil),                   // 26: homeport.directory.Swap
+	(*Document)(nil),               // 27: homeport.directory.Document
+	(*Counters)(nil),               // 28: homeport.directory.Counters
+	(*homeportv1.Credential)(nil),  // 29: homeport.v1.Credential
+	(*homeportv1.AuditRecord)(nil), // 30: homeport.v1.AuditRecord
 }
 var file_internal_core_region_directory_directorypb_directory_proto_depIdxs = []int32{
-	4,  // 0: homeport.directory.ClusterMap.members:type_name -> homeport.directory.Member
-	5,  // 1: homeport.directory.ClusterMap.groups:type_name -> homeport.directory.Group
-	27, // 2: homeport.directory.ClusterMap.credentials:type_name -> homeport.v1.Credential
-	3,  // 3: homeport.directory.ClusterMap.levels:type_name -> homeport.directory.Levels
-	2,  // 4: homeport.directory.ClusterMap.ancestry:type_name -> homeport.directory.Ancestor
-	0,  // 5: homeport.directory.Member.duty:type_name -> homeport.directory.Duty
-	1,  // 6: homeport.directory.Delta.change:type_name -> homeport.directory.ClusterMap
-	9,  // 7: homeport.directory.Message.hello:type_name -> homeport.directory.Hello
-	10, // 8: homeport.directory.Message.hint:type_name -> homeport.directory.Hint
-	11, // 9: homeport.directory.Message.update:type_name -> homeport.directory.Update
-	13, // 10: homeport.directory.Message.report:type_name -> homeport.directory.Report
-	19, // 11: homeport.directory.Message.ask:type_name -> homeport.directory.Ask
-	20, // 12: homeport.directory.Message.tell:type_name -> homeport.directory.Tell
-	7,  // 13: homeport.directory.Hello.editions:type_name -> homeport.directory.Editions
-	2,  // 14: homeport.directory.Hello.ancestry:type_name -> homeport.directory.Ancestor
-	4,  // 15: homeport.directory.Hint.moved:type_name -> homeport.directory.Member
-	6,  // 16: homeport.directory.Update.near:type_name -> homeport.directory.Delta
-	6,  // 17: homeport.directory.Update.remote:type_name -> homeport.directory.Delta
-	7,  // 18: homeport.directory.Update.editions:type_name -> homeport.directory.Editions
-	12, // 19: homeport.directory.Update.introduction:type_name -> homeport.directory.Introduction
-	2,  // 20: homeport.directory.Introduction.ancestry:type_name -> homeport.directory.Ancestor
-	7,  // 21: homeport.directory.Report.editions:type_name -> homeport.directory.Editions
-	17, // 22: homeport.directory.Report.holdings:type_name -> homeport.directory.Holdings
-	15, // 23: homeport.directory.Report.work:type_name -> homeport.directory.Work
-	14, // 24: homeport.directory.Report.sickness:type_name -> homeport.directory.Sickness
-	16, // 25: homeport.directory.Work.shards:type_name -> homeport.directory.ShardWork
-	18, // 26: homeport.directory.Holdings.replicas:type_name -> homeport.directory.Replica
-	1,  // 27: homeport.directory.Tell.cluster_map:type_name -> homeport.directory.ClusterMap
-	6,  // 28: homeport.directory.Exchange.deltas:type_name -> homeport.directory.Delta
-	1,  // 29: homeport.directory.Saved.near:type_name -> homeport.directory.ClusterMap
-	1,  // 30: homeport.directory.Saved.remote:type_name -> homeport.directory.ClusterMap
-	1,  // 31: homeport.directory.Command.amendment:type_name -> homeport.directory.ClusterMap
-	24, // 32: homeport.directory.Command.swap:type_name -> homeport.directory.Swap
-	28, // 33: homeport.directory.Command.audit:type_name -> homeport.v1.AuditRecord
-	3,  // 34: homeport.directory.Counters.levels:type_name -> homeport.directory.Levels
-	2,  // 35: homeport.directory.Counters.ancestry:type_name -> homeport.directory.Ancestor
-	36, // [36:36] is the sub-list for method output_type
-	36, // [36:36] is the sub-list for method input_type
-	36, // [36:36] is the sub-list for extension type_name
-	36, // [36:36] is the sub-list for extension extendee
-	0,  // [0:36] is the sub-list for field type_name
+	6,  // 0: homeport.directory.ClusterMap.members:type_name -> homeport.directory.Member
+	7,  // 1: homeport.directory.ClusterMap.groups:type_name -> homeport.directory.Group
+	29, // 2: homeport.directory.ClusterMap.credentials:type_name -> homeport.v1.Credential
+	5,  // 3: homeport.directory.ClusterMap.levels:type_name -> homeport.directory.Levels
+	4,  // 4: homeport.directory.ClusterMap.ancestry:type_name -> homeport.directory.Ancestor
+	29, // 5: homeport.directory.Piece.credentials:type_name -> homeport.v1.Credential
+	0,  // 6: homeport.directory.Member.duty:type_name -> homeport.directory.Duty
+	1,  // 7: homeport.directory.Delta.change:type_name -> homeport.directory.ClusterMap
+	11, // 8: homeport.directory.Message.hello:type_name -> homeport.directory.Hello
+	12, // 9: homeport.directory.Message.hint:type_name -> homeport.directory.Hint
+	13, // 10: homeport.directory.Message.update:type_name -> homeport.directory.Update
+	15, // 11: homeport.directory.Message.report:type_name -> homeport.directory.Report
+	21, // 12: homeport.directory.Message.ask:type_name -> homeport.directory.Ask
+	22, // 13: homeport.directory.Message.tell:type_name -> homeport.directory.Tell
+	9,  // 14: homeport.directory.Hello.editions:type_name -> homeport.directory.Editions
+	4,  // 15: homeport.directory.Hello.ancestry:type_name -> homeport.directory.Ancestor
+	6,  // 16: homeport.directory.Hint.moved:type_name -> homeport.directory.Member
+	8,  // 17: homeport.directory.Update.near:type_name -> homeport.directory.Delta
+	8,  // 18: homeport.directory.Update.remote:type_name -> homeport.directory.Delta
+	9,  // 19: homeport.directory.Update.editions:type_name -> homeport.directory.Editions
+	14, // 20: homeport.directory.Update.introduction:type_name -> homeport.directory.Introduction
+	4,  // 21: homeport.directory.Introduction.ancestry:type_name -> homeport.directory.Ancestor
+	9,  // 22: homeport.directory.Report.editions:type_name -> homeport.directory.Editions
+	19, // 23: homeport.directory.Report.holdings:type_name -> homeport.directory.Holdings
+	17, // 24: homeport.directory.Report.work:type_name -> homeport.directory.Work
+	16, // 25: homeport.directory.Report.sickness:type_name -> homeport.directory.Sickness
+	18, // 26: homeport.directory.Work.shards:type_name -> homeport.directory.ShardWork
+	20, // 27: homeport.directory.Holdings.replicas:type_name -> homeport.directory.Replica
+	1,  // 28: homeport.directory.Tell.cluster_map:type_name -> homeport.directory.ClusterMap
+	8,  // 29: homeport.directory.Exchange.deltas:type_name -> homeport.directory.Delta
+	1,  // 30: homeport.directory.Saved.near:type_name -> homeport.directory.ClusterMap
+	1,  // 31: homeport.directory.Saved.remote:type_name -> homeport.directory.ClusterMap
+	1,  // 32: homeport.directory.Command.amendment:type_name -> homeport.directory.ClusterMap
+	26, // 33: homeport.directory.Command.swap:type_name -> homeport.directory.Swap
+	30, // 34: homeport.directory.Command.audit:type_name -> homeport.v1.AuditRecord
+	5,  // 35: homeport.directory.Counters.levels:type_name -> homeport.directory.Levels
+	4,  // 36: homeport.directory.Counters.ancestry:type_name -> homeport.directory.Ancestor
+	37, // [37:37] is the sub-list for method output_type
+	37, // [37:37] is the sub-list for method input_type
+	37, // [37:37] is the sub-list for extension type_name
+	37, // [37:37] is the sub-list for extension extendee
+	0,  // [0:37] is the sub-list for field type_name
 }
 
 func init() { file_internal_core_region_directory_directorypb_directory_proto_init() }
@@ -2507,7 +2632,7 @@ func file_internal_core_region_directory_directorypb_directory_proto_init() {
 	if File_internal_core_region_directory_directorypb_directory_proto != nil {
 		return
 	}
-	file_internal_core_region_directory_directorypb_directory_proto_msgTypes[7].OneofWrappers = []any{
+	file_internal_core_region_directory_directorypb_directory_proto_msgTypes[9].OneofWrappers = []any{
 		(*Message_Hello)(nil),
 		(*Message_Hint)(nil),
 		(*Message_Update)(nil),
@@ -2515,15 +2640,15 @@ func file_internal_core_region_directory_directorypb_directory_proto_init() {
 		(*Message_Ask)(nil),
 		(*Message_Tell)(nil),
 	}
-	file_internal_core_region_directory_directorypb_directory_proto_msgTypes[20].OneofWrappers = []any{}
-	file_internal_core_region_directory_directorypb_directory_proto_msgTypes[23].OneofWrappers = []any{}
+	file_internal_core_region_directory_directorypb_directory_proto_msgTypes[22].OneofWrappers = []any{}
+	file_internal_core_region_directory_directorypb_directory_proto_msgTypes[25].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_core_region_directory_directorypb_directory_proto_rawDesc), len(file_internal_core_region_directory_directorypb_directory_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   26,
+			NumMessages:   28,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
