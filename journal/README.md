@@ -781,6 +781,7 @@ what that cost, which test shows it and who found it.
 - [1334. A backup to a mounted bucket was written whole, and then deleted](bugs/1334-no-backup-to-a-mounted-bucket.md)
 - [1420. The plan of `recover` did not foresee three waits](bugs/1420-a-plan-did-not-foresee-three-waits.md)
 - [1421. `recover` misses a second directory](bugs/1421-recover-misses-a-second-directory.md)
+- [1880. A stream that ended with answers queued crashed its node](bugs/1880-a-stream-that-ended-crashed-its-node.md)
 
 ## Old words and new
 

@@ -102,7 +102,15 @@ func (s *Server) exchange(ctx context.Context, wire wire, from *conn.Connection,
 	go e.receive()
 	go e.send()
 	e.reviewUntilEnded()
+	e.dropAnswers()
+	if err := context.Cause(e.ctx); !errors.Is(err, io.EOF) {
+		return err
+	}
+	return nil
+}
 
+// dropAnswers empties the queues of a stream that has ended. Its batches may still be at work.
+func (e *exchange) dropAnswers() {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	e.ended = true
@@ -110,10 +118,7 @@ func (s *Server) exchange(ctx context.Context, wire wire, from *conn.Connection,
 		p.handOver().Put(nil)
 	}
 	e.small, e.bulky = nil, nil
-	if err := context.Cause(e.ctx); !errors.Is(err, io.EOF) {
-		return err
-	}
-	return nil
+	e.queued = 0
 }
 
 // tokenReviewPeriod is how often a stream's token is checked though no batch comes.

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"net"
 	"testing"
 	"time"
 
@@ -36,5 +37,18 @@ func TestANodeThatIsShortOfPacketsSendsOneForEachThatItGets(t *testing.T) {
 		if due := e.due(); due != test.due {
 			t.Errorf("%s: due at %v, and not %v", name, due, test.due)
 		}
+	}
+}
+
+func TestABatchThatOutlivesItsStreamPlansNoDeparture(t *testing.T) {
+	s, _ := start(t, &script{})
+	socket, _ := net.Pipe()
+	from := s.connections.Open(socket)
+	defer from.Close()
+	e := &exchange{server: s, small: []*parcel{newParcel(from)}, queued: 1, open: 2, wake: make(chan struct{}, 1)}
+	e.readGap, e.overlapping = time.Hour, true
+	e.dropAnswers()
+	if e.hurry(); len(e.wake) > 0 || e.alarmAt != 0 {
+		t.Error("answers that were dropped are to be sent")
 	}
 }
