@@ -104,7 +104,7 @@ func (s *Shard) publishAhead(restated, interrupted bool) *cache.View {
 		v.ShardState, v.Takeovers, v.StrandedOpen, v.StrandedStates = state.ShardState, state.Takeovers, state.StrandedOpen, state.StrandedStates
 		v.Keys, v.Dictionaries, v.Ready, v.Leading = s.keys, s.dictionaries, s.status.Ready, s.status.Leading
 		v.HeldGenerations, v.OldKeys = state.HeldGenerations, apply.Furthest(apply.Furthest(state.KeysExpired, state.KeysExpiring), apply.OldInboxKeys(state))
-		v.History, v.Heads = s.Group.History(), cache.HeadsOf(v.ShardState)
+		v.History = s.Group.History()
 		v.Purges, v.HasDeletions = s.purges, state.HasDeletions
 		v.Level = apply.LevelOf(state)
 		v.Doubts = apply.DoubtsOfNonOwner(state)
@@ -117,6 +117,7 @@ func (s *Shard) publishAhead(restated, interrupted bool) *cache.View {
 			Outbox: endingAt(was.Outbox, a.Outbox.End), Inbox: endingAt(was.Inbox, a.Inbox.End),
 		}
 	}
+	v.Gist = cache.GistOf(v.ShardState)
 	if interrupted || !v.FitToRead() {
 		v.Interruptions++
 	}

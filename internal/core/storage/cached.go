@@ -21,8 +21,8 @@ import (
 //     touches, and the entries of an era that has ended are never found again.
 //   - A reader takes the space's revision before it reads a value, and adds the value only if its key has not changed since.
 //
-// Only an unpacked form is read without a look at the memtables, and only a reader that holds the lock adds one. So
-// nobody sees one key of a batch as it is after the commit, and then another as it was before.
+// Only a reader that holds the lock adds an unpacked form, and a client that finds any other takes the lock before it
+// answers. So nobody sees one key of a batch as it is after the commit, and then another as it was before.
 
 // sectionSlots is how many sections of a space are told apart. Any others share their fate.
 const sectionSlots = 256
@@ -168,37 +168,48 @@ func (s *Space) keyToAdd(key []byte) hot.Key {
 	return added
 }
 
-// form is one of the two that the table may have of a value.
-type form func(t *hot.Table, to []byte, key hot.Key) []byte
-
-var (
-	storedForm   form = (*hot.Table).AppendStored
-	unpackedForm form = (*hot.Table).AppendUnpacked
-)
-
-// appendCached appends a key's committed value to a buffer, or returns nil if the table does not have it in that form.
-func (s *Space) appendCached(to, key []byte, in form) []byte {
+// appendCached appends a key's committed value to a buffer, as it is stored, or returns nil if the table lacks it.
+func (s *Space) appendCached(to, key []byte) []byte {
 	k, mayHave := s.hotKey(key)
 	if !mayHave {
 		return nil
 	}
-	to = in(s.store.hot, to, k)
-	if to != nil && selfcheck.On() {
-		s.checkCached(key)
-	}
-	if to == nil || s.store.takeCheck() {
+	if to = s.store.hot.AppendStored(to, k); to == nil || !s.mayUseHit(key) {
 		return nil
 	}
 	return to
 }
 
+// appendBest is appendCached for the best form that the table has.
+func (s *Space) appendBest(to []byte, key hot.Key, at Hint) ([]byte, hot.Form) {
+	to, form := at.AppendBest(to, key) // No entry is of a section that has no era.
+	if form == hot.None || !s.mayUseHit(key.Bytes) {
+		return nil, hot.None
+	}
+	return to, form
+}
+
+func (s *Space) mayUseHit(key []byte) bool {
+	if selfcheck.On() {
+		s.checkCached(key)
+	}
+	return !s.store.takeCheck()
+}
+
 // appendCachedAt is appendCached for the value that a key had at a revision.
-func (s *Space) appendCachedAt(to, key []byte, in form, at revision) []byte {
-	to = s.appendCached(to, key, in)
+func (s *Space) appendCachedAt(to, key []byte, at revision) []byte {
+	to = s.appendCached(to, key)
 	if to == nil || !s.unchanged(key, at) {
 		return nil
 	}
 	return to
+}
+
+// addUnpacked follows each hit of a client that found only the stored form, whether or not it could be unpacked.
+func (s *Space) addUnpacked(key hot.Key, at Hint, value hot.Value) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.store.hot.AddUnpacked(at, key, value)
 }
 
 // checkCached compares the table with the memtables and the index. It reads no file, so it meets no damage.

@@ -125,7 +125,7 @@ func (v *savedValues) current() ([]byte, error) {
 		return v.saved.Read(key, place)
 	}
 	v.lookups++
-	if cached := s.appendCachedAt(v.buffer[:0], key, storedForm, v.view.revision); cached != nil {
+	if cached := s.appendCachedAt(v.buffer[:0], key, v.view.revision); cached != nil {
 		v.buffer = cached
 		return cached, nil
 	}

@@ -72,7 +72,7 @@ func (s *Space) get(at progress, key []byte) ([]byte, error) {
 
 // appendSaved appends the value of a key that the memtables do not decide. It returns nil if the key is missing.
 func (s *Space) appendSaved(to, key []byte) (value []byte, cached bool, err error) {
-	if value := s.appendCached(to, key, storedForm); value != nil {
+	if value := s.appendCached(to, key); value != nil {
 		return value, true, nil
 	}
 	value, err = s.saved.Get(key, to)

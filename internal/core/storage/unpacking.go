@@ -6,6 +6,7 @@ import (
 
 	"tidewell.dev/homeport/internal/core/storage/hot"
 	"tidewell.dev/homeport/internal/core/storage/segments"
+	"tidewell.dev/homeport/internal/system/cpucache"
 )
 
 // Unpacker turns stored values into a form that is cheaper to use.
@@ -41,23 +42,83 @@ type Hint = hot.Hint
 // WantBucket is the first step toward an unpacked read of a key. It does not block.
 func (s *Space) WantBucket(key []byte) Hint { return s.store.hot.WantBucket(key) }
 
+// Lookup is a client's read of one key, on its way. Its steps ask the processor for what the next will need, so that the
+// misses of many lookups overlap. Only Begin is needed, and none blocks.
+type Lookup struct {
+	space *Space
+	key   []byte
+	hot   Hint
+	saved segments.Hint
+}
+
+// LookupSteps is how many follow a WantEntry that has found nothing.
+const LookupSteps = segments.HintSteps
+
+// Begin keeps the key.
+func (l *Lookup) Begin(s *Space, key []byte) { l.space, l.key, l.hot = s, key, s.WantBucket(key) }
+
+// WantEntry returns the form that the table of hot values seems to have.
+func (l *Lookup) WantEntry() hot.Form { return l.hot.WantForm() }
+
+// WantBeneath begins the search of the memtables and the index. Step goes on with it.
+func (l *Lookup) WantBeneath() {
+	s := l.space
+	s.mu.Lock()
+	hash := s.open().hash(l.key)
+	for _, m := range s.memtables {
+		cpucache.Want(m.index.firstSlot(hash), 1)
+	}
+	s.mu.Unlock()
+	l.saved = s.saved.Hint(l.key)
+}
+
+// Step is called with each number below LookupSteps in turn.
+func (l *Lookup) Step(step int) { l.saved.Step(step) }
+
 // Get returns a key's value, or nil.
 func (u *Unpacking) Get(s *Space, key []byte, by Unpacker) ([]byte, error) {
-	if cached := s.appendCached(u.unpacked[:0], key, unpackedForm); cached != nil {
-		u.unpacked = cached
-		return cached, nil
+	var l Lookup
+	l.Begin(s, key)
+	return u.Finish(&l, by)
+}
+
+// Finish is Get for a lookup that has begun.
+func (u *Unpacking) Finish(l *Lookup, by Unpacker) ([]byte, error) {
+	s := l.space
+	key, _ := s.hotKey(l.key)
+	if held, form := s.appendBest(u.stored[:0], key, l.hot); held != nil {
+		u.stored = held
+		if form == hot.Unpacked {
+			return held, nil
+		}
+		return u.unpackHit(s, key, l.hot, held, by), nil
 	}
 	since := s.revision()
-	stored, decided := s.getUnsaved(committed, key)
+	stored, decided := s.getUnsaved(committed, l.key)
 	if !decided {
 		var err error
-		stored, _, err = s.appendSaved(u.stored[:0], key)
+		stored, err = s.saved.Get(l.key, u.stored[:0])
 		if stored == nil {
 			return nil, err
 		}
 		u.stored = stored
 	}
-	return u.unpack(s, key, stored, since, by), nil
+	return u.unpack(s, l.key, stored, since, by), nil
+}
+
+// unpackHit is unpack for a value that the table has.
+func (u *Unpacking) unpackHit(s *Space, key hot.Key, at Hint, stored []byte, by Unpacker) []byte {
+	unpacked := by.Unpack(u.unpacked[:0], stored, s.store.hot.MostValueBytes(len(key.Bytes)))
+	s.addUnpacked(key, at, hot.Value{Stored: stored, Unpacked: unpacked})
+	return u.best(stored, unpacked)
+}
+
+func (u *Unpacking) best(stored, unpacked []byte) []byte {
+	if unpacked == nil {
+		return stored
+	}
+	u.unpacked = unpacked
+	return unpacked
 }
 
 // unpack offers the table a value that was read at a revision or later, and returns the best form that there is.
@@ -67,11 +128,7 @@ func (u *Unpacking) unpack(s *Space, key, stored []byte, since revision, by Unpa
 	}
 	unpacked := by.Unpack(u.unpacked[:0], stored, s.store.hot.MostValueBytes(len(key)))
 	s.offer(key, hot.Value{Stored: stored, Unpacked: unpacked}, since)
-	if unpacked == nil {
-		return stored
-	}
-	u.unpacked = unpacked
-	return unpacked
+	return u.best(stored, unpacked)
 }
 
 // Span is the keys that a scan goes through.
@@ -155,16 +212,16 @@ func (c *unpackingScan) visitRun() bool {
 
 func (c *unpackingScan) valueOf(found *scanned) (value []byte, err error) {
 	s, at := c.view.space, c.view.revision
-	if cached := s.appendCachedAt(c.unpacked[:0], found.key, unpackedForm, at); cached != nil {
-		c.unpacked = cached
-		return cached, nil
+	key, _ := s.hotKey(found.key)
+	if held, form := s.appendBest(c.stored[:0], key, found.hint); held != nil && s.unchanged(found.key, at) {
+		c.stored = held
+		if form == hot.Unpacked || c.offered == segments.ScannedValues {
+			return held, nil
+		}
+		c.offered++
+		return c.unpackHit(s, key, found.hint, held, c.by), nil
 	}
 	value = found.value
-	if value == nil && !c.saved.HasRead(found.place) {
-		if value = s.appendCachedAt(c.stored[:0], found.key, storedForm, at); value != nil {
-			c.stored = value
-		}
-	}
 	if value == nil {
 		value, err = c.saved.Read(found.key, found.place)
 	}

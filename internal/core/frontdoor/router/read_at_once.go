@@ -19,21 +19,12 @@ func (r *Router) Read(requests []*pb.Request, take func(*pb.Response) (more bool
 	}
 	d := directRead{fence: &r.fence, now: r.m.Now(), unconfirmed: true, reader: readers.Get().(*reads.Reader)}
 	defer readers.Put(d.reader)
-	var replicas [reads.RunLength]*reads.Replica
 	for run := range slices.Chunk(requests, reads.RunLength) {
-		for i, request := range run {
-			replicas[i] = nil
-			if s := r.local.shards[r.local.shardOf(request.Tenant())].Load(); s != nil && s.Current(d.now) {
-				replicas[i] = &s.Replica
-			}
+		for _, request := range run {
+			d.expect(&r.local, request)
 		}
-		if len(run) > 1 {
-			d.reader.LookAhead(replicas[:len(run)], run)
-		}
-		for i, request := range run {
-			if !take(d.read(replicas[i], request)) {
-				return
-			}
+		if !d.readRun(run, take) {
+			return
 		}
 	}
 }
@@ -50,8 +41,32 @@ type directRead struct {
 	unconfirmed bool        // under those
 }
 
-// read takes a replica that is current, or nil.
-func (d *directRead) read(s *reads.Replica, request *pb.Request) *pb.Response {
+func (d *directRead) expect(local *localReplicas, request *pb.Request) {
+	var current *reads.Replica
+	tenant := request.Tenant()
+	if s := local.shards[local.shardOf(tenant)].Load(); s != nil && s.Current(d.now) {
+		current = &s.Replica
+	}
+	d.reader.Expect(current, tenant, request.GetGet())
+}
+
+// readRun reports whether take wants more.
+func (d *directRead) readRun(run []*pb.Request, take func(*pb.Response) bool) bool {
+	defer d.reader.EndRun()
+	if len(run) > 1 {
+		d.reader.LookAhead()
+	}
+	for i, request := range run {
+		if !take(d.read(i, request)) {
+			return false
+		}
+	}
+	return true
+}
+
+// read takes the read's place in its run.
+func (d *directRead) read(place int, request *pb.Request) *pb.Response {
+	s := d.reader.Replica(place)
 	if s == nil {
 		return nil
 	}
@@ -60,7 +75,7 @@ func (d *directRead) read(s *reads.Replica, request *pb.Request) *pb.Response {
 		d.judged, d.unconfirmed = terms, !d.fence.lease.Holds(standing.Term) || !d.fence.covers(terms, standing)
 	}
 	granted := d.fence.lease.Grant(s.ID, s.History()).Leased(d.now)
-	response, answer := s.ReadWith(d.reader, request)
+	response, answer := d.reader.ReadExpected(place, request)
 	if answer != reads.Final || deniesTenant(response) || deniesCaller(response) {
 		return nil
 	}

@@ -99,7 +99,4 @@ type Terms struct {
 }
 
 // Terms is safe from any goroutine. A read that begins later shows records that are no older.
-func (s *Shared) Terms() Terms {
-	v := s.Behind.Load()
-	return Terms{Term: ownership.Term(v.GetTerm()), Forgotten: v.GetForgottenTerm(), TakeoverID: v.GetTakeoverId(), EpochBumps: v.GetOutbox().GetEpochBumps()}
-}
+func (s *Shared) Terms() Terms { return s.Behind.Load().Gist.terms }

@@ -39,6 +39,14 @@ func (h *TenantHint) WantEntry() {
 	}
 }
 
+// Row returns the row that was asked for, if there is one. It may be another tenant's.
+func (h *TenantHint) Row() *keyspace.Row {
+	if h.entry == nil {
+		return nil
+	}
+	return h.entry.Behind.Load()
+}
+
 // WantRow is the third.
 func (h *TenantHint) WantRow() {
 	if h.entry != nil {

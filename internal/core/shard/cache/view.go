@@ -18,11 +18,20 @@ import (
 // View is what readers off the loop know of a shard. It is never changed once published.
 type View struct {
 	*ownership.ShardState
-	Heads          Heads
+	Gist           Gist
 	Keys           keyspace.Keys
 	Dictionaries   *keyspace.Dictionaries // of the same bank
 	Ready, Leading bool
 	History        uint64
+	// Interruptions rises whenever the records stop being fit to show. A read counts only if there
+	// was none while it ran, so nobody sees a tenant half undone or half replaced.
+	Interruptions uint64
+	// Purges rises whenever a tenant's records are dropped, so that a read which has found it live starts over.
+	Purges       uint64
+	HasDeletions bool
+	Level        release.Level
+
+	// A get needs none of the rest.
 	Takeovers      []*TakeoverRecord
 	Losses         []*shardpb.LossRecord
 	StrandedOpen   uint64
@@ -40,20 +49,13 @@ type View struct {
 	// Common is the offset of the outbox after which a salvage begins.
 	Common            uint64
 	SalvagesCompactly bool
-	// Interruptions rises whenever the records stop being fit to show. A read counts only if there
-	// was none while it ran, so nobody sees a tenant half undone or half replaced.
-	Interruptions uint64
-	// Purges rises whenever a tenant's records are dropped, so that a read which has found it live starts over.
-	Purges       uint64
-	HasDeletions bool
-	Level        release.Level
 }
 
-func (v *View) FitToRead() bool { return v.Ready && v.Readable() }
+func (v *View) FitToRead() bool { return v.Ready && v.Gist.readable }
 
 // Withheld refuses what comes from the other region while the inbox may be behind what it once showed.
 func (v *View) Withheld(from pb.Region) *pb.Error {
-	if from == v.Region || !v.Regaining() {
+	if from == v.Gist.region || !v.Gist.regaining {
 		return nil
 	}
 	return pb.Errorf(pb.Code_CODE_NOT_CAUGHT_UP, "%s restarted and is catching up with %s; try again, or read there", v.Region.Name(), v.Region.Other().Name())
@@ -62,9 +64,9 @@ func (v *View) Withheld(from pb.Region) *pb.Error {
 // TrueOwner corrects the owner in a tenant's row for a takeover whose entry is still on its way, or that has yet to claim it.
 func (v *View) TrueOwner(recorded pb.Region) pb.Region {
 	if v.CatchingUp() {
-		return v.Region.Other()
+		return v.Gist.region.Other()
 	}
-	return cmp.Or(v.Claimant, recorded)
+	return cmp.Or(v.Gist.claimant, recorded)
 }
 
 // AgeSeconds is never zero, which an entry of an earlier release has.

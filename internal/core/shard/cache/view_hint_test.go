@@ -13,7 +13,7 @@ func TestAViewNamesThePositionsThatItsLogsDo(t *testing.T) {
 		state := &ownership.ShardState{
 			Region: pb.West, Outbox: &ownership.Log{Spans: spans}, Inbox: &ownership.Log{Spans: spans[:i/2]},
 		}
-		v := &View{ShardState: state, Heads: HeadsOf(state)}
+		v := &View{ShardState: state, Gist: GistOf(state)}
 		for _, origin := range []pb.Region{0, pb.East, pb.West} {
 			for offset := range uint64(20) {
 				if got, want := v.Position(origin, offset), state.Position(origin, offset); got != want {

@@ -44,28 +44,32 @@ type Replica struct {
 
 // Reader makes one read after another, of any shards, in the same memory. Fresh memory is never in the
 // processor's cache. The zero value is ready.
-type Reader struct{ r Reading }
+type Reader struct {
+	r    Reading
+	run  []upcoming
+	keys []byte // of those
+}
 
-// ReadWith is like Read, but its response lasts only until the reader's next.
-func (s *Replica) ReadWith(reader *Reader, request *pb.Request) (response *pb.Response, answer Answer) {
+func (s *Replica) readWith(r *Reading, request *pb.Request) (response *pb.Response, answer Answer) {
 	s.Served.Add(1)
-	ok := reader.r.look(s, func(r *Reading) {
-		if r.View.FitToRead() {
-			response = r.serveInScope(request)
-			answer = r.answer
-		}
-		purged := r.purged() && !request.Scans() // A scan is of one moment.
-		if response == nil || r.interrupted() || purged {
-			response, answer = unreadable(s.Ahead.Load().ShardState).Response(), Unfit
-		}
-	})
-	if apply.IsDamage(reader.r.Err) {
-		return reader.r.errDamaged().Response(), Damaged
-	}
-	if !ok {
+	if !r.begin(s) {
 		return s.NotCaughtUp().Response(), Unfit
 	}
-	return response, answer
+	if r.View.FitToRead() {
+		response = r.serveInScope(request)
+	}
+	answer = r.answer
+	purged := r.purged() && !request.Scans() // A scan is of one moment.
+	if response == nil || r.interrupted() || purged {
+		response, answer = unreadable(s.Ahead.Load().ShardState).Response(), Unfit
+	}
+	switch {
+	case r.end():
+		return response, answer
+	case apply.IsDamage(r.Err):
+		return r.errDamaged().Response(), Damaged
+	}
+	return s.NotCaughtUp().Response(), Unfit
 }
 
 // interrupted reports whether the records have been unfit to show at some time since the read began.
@@ -98,7 +102,7 @@ func (s *Replica) NotCaughtUp() *pb.Error {
 
 // Read answers a request that changes nothing. It blocks, and is safe from any goroutine.
 func (s *Replica) Read(request *pb.Request) (*pb.Response, Answer) {
-	return s.ReadWith(new(Reader), request)
+	return s.readWith(new(Reading), request)
 }
 
 // Reading is one read of a shard, off the loop.
@@ -111,6 +115,8 @@ type Reading struct {
 	answer Answer
 	// remote says that the other region owns the tenant.
 	remote bool
+	// ahead is what a Reader has prepared for this read, or nil.
+	ahead *upcoming
 
 	// What the next read overwrites.
 	key, documents []byte
@@ -125,20 +131,32 @@ type Reading struct {
 }
 
 // Look runs a read, and reports whether the store answered it without error.
-func (s *Replica) Look(read func(*Reading)) bool { return new(Reading).look(s, read) }
-
-func (r *Reading) look(s *Replica, read func(*Reading)) bool {
-	r.shard, r.View, r.answer, r.documents = s, s.Behind.Load(), Final, r.documents[:0]
-	r.remote = false
-	r.beginRead()
-	r.Source = rules.SourceOf(keyspace.Source{
-		Keys: r.View.Keys, From: s.Group.Store(), Dictionaries: r.View.Dictionaries, Level: s.Level(),
-	})
-	if !r.View.Ready {
+func (s *Replica) Look(read func(*Reading)) bool {
+	r := new(Reading)
+	if !r.begin(s) {
 		return false
 	}
-	if read(r); r.Err != nil && !apply.IsDamage(r.Err) { // repair reports damage, and only once
-		s.M.Log().Error("a read failed", "shard", s.ID, "error", r.Err)
+	read(r)
+	return r.end()
+}
+
+// begin reports whether the replica is ready.
+func (r *Reading) begin(s *Replica) bool {
+	v := s.Behind.Load()
+	r.shard, r.View = s, v
+	r.answer, r.remote = Final, false
+	r.documents = r.documents[:0]
+	r.beginRead()
+	r.Source = rules.Source{}
+	r.Keys, r.Dictionaries = v.Keys, v.Dictionaries
+	r.From, r.Level = s.Group.Store(), s.Level()
+	return v.Ready
+}
+
+// end reports whether the store has answered without error.
+func (r *Reading) end() bool {
+	if r.Err != nil && !apply.IsDamage(r.Err) { // repair reports damage, and only once
+		r.shard.M.Log().Error("a read failed", "shard", r.shard.ID, "error", r.Err)
 	}
 	return r.Err == nil
 }

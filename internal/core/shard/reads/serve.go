@@ -21,7 +21,10 @@ func unreadable(a *ownership.ShardState) *pb.Error {
 // serveInScope looks at the tenant last, since it may be created during the read. It cannot be undone without an interruption.
 func (r *Reading) serveInScope(request *pb.Request) *pb.Response {
 	response := r.serve(request)
-	if name := request.Tenant(); request.Scope != nil && name != "" {
+	if request.Scope == nil {
+		return response
+	}
+	if name := request.Tenant(); name != "" {
 		_, tenant := r.shard.Tenants.Load().Fetch(r.Keyspace(), name)
 		if e := r.JudgeScope(request.Scope, name, tenant, r); e != nil {
 			return e.Response()
@@ -90,10 +93,11 @@ func (r *Reading) Admit(name, token string) (*cache.TenantEntry, *keyspace.Row, 
 		}
 		return nil, nil, refusal
 	}
-	if e := r.regaining(r.View.TrueOwner(reached.Owner)); e != nil {
+	owner := r.View.TrueOwner(reached.Owner)
+	if e := r.regaining(owner); e != nil {
 		return nil, nil, e
 	}
-	r.remote = r.View.TrueOwner(reached.Owner) != r.View.Region
+	r.remote = r.View.IsRemote(owner)
 	if !reached.Live() {
 		return nil, nil, apply.NoSuchTenant(name)
 	}
@@ -243,15 +247,14 @@ func (r *Reading) getRecord(q *pb.GetRequest) *pb.Response {
 	if e != nil {
 		return e.Response()
 	}
-	r.key = r.AppendRecord(r.key[:0], q.Tenant, q.Key)
-	stored := r.borrow(q.Tenant, r.key)
+	key, stored := r.borrowAsked(q)
 	if stored == nil && t.Ahead.Load() != shown {
 		// It may have been deleted since that row. Read both again, at one moment.
-		r.atOneMoment(func() { stored, shown = r.Get(r.key), r.StoredRow(q.Tenant) })
+		r.atOneMoment(func() { stored, shown = r.Get(key), r.StoredRow(q.Tenant) })
 	}
 	// A record that is older than the row has not changed since, so it is right for the row's
 	// prefix. One that is newer is right for its own.
-	rec := r.shown(r.key, stored)
+	rec := r.shown(key, stored)
 	if rec.Seq > shown.Seq {
 		shown = &keyspace.Row{Epoch: rec.Epoch, Seq: rec.Seq, LastOrigin: rec.Origin, LastOffset: rec.Offset}
 	}
@@ -265,11 +268,10 @@ func (r *Reading) getRecord(q *pb.GetRequest) *pb.Response {
 		f.document = r.AppendDecompressed(f.document[:0], q.Tenant, document)
 		document = f.document
 	}
-	f.get = pb.GetResponse{
-		Value: document, Etag: r.etagOf(r.position(rec.Origin, rec.Offset)),
-		Token: token, Epoch: shown.Epoch, Seq: shown.Seq,
-	}
-	f.response, f.body.Get = pb.Response{Body: &f.body}, &f.get
+	f.get, f.response = pb.GetResponse{}, pb.Response{}
+	f.get.Value, f.get.Etag = document, r.etagOf(r.position(rec.Origin, rec.Offset))
+	f.get.Token, f.get.Epoch, f.get.Seq = token, shown.Epoch, shown.Seq
+	f.response.Body, f.body.Get = &f.body, &f.get
 	return &f.response
 }
 

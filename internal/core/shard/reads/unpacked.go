@@ -1,9 +1,6 @@
 package reads
 
 import (
-	"slices"
-
-	"tidewell.dev/homeport/internal/core/shard/cache"
 	"tidewell.dev/homeport/internal/core/shard/keyspace"
 	"tidewell.dev/homeport/internal/core/storage"
 	"tidewell.dev/homeport/internal/core/storage/compression"
@@ -23,6 +20,18 @@ func (r *Reading) borrow(tenant string, key []byte) []byte {
 	stored, err := r.unpacking.Get(space, key, r)
 	r.Check(err)
 	return stored
+}
+
+// borrowAsked is borrow for a get, which may have been looked ahead for. It returns the record's key too.
+func (r *Reading) borrowAsked(q *pb.GetRequest) (key, stored []byte) {
+	if a := r.ahead; a != nil && a.get == q && a.bank == r.Bank {
+		r.unpacksFor = q.Tenant
+		stored, err := r.unpacking.Finish(&a.record, r)
+		r.Check(err)
+		return a.key, stored
+	}
+	r.key = r.AppendRecord(r.key[:0], q.Tenant, q.Key)
+	return r.key, r.borrow(q.Tenant, r.key)
 }
 
 // scanRecords visits some of a tenant's records, as they are at one moment.
@@ -58,49 +67,4 @@ func (r *Reading) Unpack(to, stored []byte, mostBytes int) []byte {
 func (s *Replica) InMemory(request *pb.Request) bool {
 	get := request.GetGet()
 	return get != nil && s.Group.Store().InMemory(s.shownBank().Record(get.Tenant, get.Key))
-}
-
-// RunLength is how many reads a Reader looks ahead for. What they need fits in the processor's first cache.
-const RunLength = 32
-
-// LookAhead asks the processor for the tenants and the records of up to RunLength reads, each of its own replica or of
-// none. A read follows five pointers to memory that is seldom cached. Here each pass follows one of them for all the
-// reads, so that their waits overlap. It is only a hint.
-func (reader *Reader) LookAhead(replicas []*Replica, requests []*pb.Request) {
-	var hints [RunLength]struct {
-		tenant cache.TenantHint
-		record storage.Hint
-	}
-	var seen [RunLength]*Replica
-	distinct, r := seen[:0], &reader.r
-	for _, s := range replicas {
-		if s != nil && !slices.Contains(distinct, s) {
-			distinct = append(distinct, s)
-		}
-	}
-	wantViews := func(step int) {
-		for _, s := range distinct {
-			s.WantView(step)
-		}
-	}
-	wantViews(0)
-	for i, s := range replicas {
-		if s == nil {
-			continue
-		}
-		hints[i].tenant = s.Tenants.Load().WantSlot(requests[i].Tenant())
-		if get := requests[i].GetGet(); get != nil {
-			r.key = s.shownBank().AppendRecord(r.key[:0], get.Tenant, get.Key)
-			hints[i].record = s.Group.Store().WantBucket(r.key)
-		}
-	}
-	wantViews(1)
-	for i := range replicas {
-		hints[i].tenant.WantEntry()
-		hints[i].record.WantEntry()
-	}
-	wantViews(2)
-	for i := range replicas {
-		hints[i].tenant.WantRow()
-	}
 }

@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"encoding/binary"
 	"math/bits"
+	"sync/atomic"
+	"unsafe"
 )
 
 const (
@@ -66,43 +68,45 @@ func (e entry) write(key Key, v Value) {
 }
 
 // ring holds the entries that were appended last. A position counts all the bytes that it has ever taken.
+// It changes only under its stripe's lock. A hint reads the atomic fields without that.
 type ring struct {
 	// chunks are made as they are reached, and no entry lies in two. A ring with none only counts its entries.
-	chunks     [][]byte
+	chunks     []atomic.Pointer[byte]
 	chunkShift int
-	size, end  uint64
+	size       uint64
+	end        atomic.Uint64
 }
 
-// newRing has at least two chunks, each of which has room for any entry.
-func newRing(bytes int) ring {
-	shift := bits.Len(uint(min(max(bytes/2, alignment), mostChunkBytes))) - 1
-	chunks := max(bytes>>shift, 1)
-	return ring{chunks: make([][]byte, chunks), chunkShift: shift, size: uint64(chunks) << shift}
+// allocate gives the ring at least two chunks, each of which has room for any entry.
+func (r *ring) allocate(bytes int) {
+	r.chunkShift = bits.Len(uint(min(max(bytes/2, alignment), mostChunkBytes))) - 1
+	r.chunks = make([]atomic.Pointer[byte], max(bytes>>r.chunkShift, 1))
+	r.size = uint64(len(r.chunks)) << r.chunkShift
 }
 
 func (r *ring) chunkBytes() int { return 1 << r.chunkShift }
 
 // age says how far an entry is on its way to being overwritten: it is whole up to an age of one.
-func (r *ring) age(position uint64) float64 { return float64(r.end-position) / float64(r.size) }
+func (r *ring) age(position uint64) float64 { return float64(r.end.Load()-position) / float64(r.size) }
 
 // fresh reports whether a good part of the ring has never been written.
-func (r *ring) fresh() bool { return r.end < r.size/4*3 }
+func (r *ring) fresh() bool { return r.end.Load() < r.size/4*3 }
 
 // nearEnd reports whether an entry has gone three quarters of its way.
-func (r *ring) nearEnd(position uint64) bool { return r.end-position > r.size/4*3 }
+func (r *ring) nearEnd(position uint64) bool { return r.end.Load()-position > r.size/4*3 }
 
-// from returns the rest of the chunk in which a position lies.
+func (r *ring) chunkOf(position uint64) *atomic.Pointer[byte] {
+	return &r.chunks[position>>r.chunkShift%uint64(len(r.chunks))]
+}
+
+// from returns the rest of the chunk in which a position lies, which must have been reached.
 func (r *ring) from(position uint64) []byte {
-	chunk := &r.chunks[position>>r.chunkShift%uint64(len(r.chunks))]
-	if *chunk == nil {
-		*chunk = make([]byte, r.chunkBytes())
-	}
-	return (*chunk)[position&uint64(r.chunkBytes()-1):]
+	return unsafe.Slice(r.chunkOf(position).Load(), r.chunkBytes())[position&uint64(r.chunkBytes()-1):]
 }
 
 // at returns nil unless the entry at a position is still whole.
 func (r *ring) at(position uint64) entry {
-	if r.chunks == nil || r.end-position > r.size {
+	if r.chunks == nil || r.end.Load()-position > r.size {
 		return nil
 	}
 	return r.from(position)
@@ -110,14 +114,16 @@ func (r *ring) at(position uint64) entry {
 
 // reserve makes room for an entry of so many bytes, and changes none of them yet.
 func (r *ring) reserve(bytes int) (position uint64, room int) {
-	room = (bytes + alignment - 1) &^ (alignment - 1)
+	position, room = r.end.Load(), (bytes+alignment-1)&^(alignment-1)
 	if r.chunks != nil {
-		if left := len(r.from(r.end)); left < room {
-			r.end += uint64(left)
+		if left := r.chunkBytes() - int(position&uint64(r.chunkBytes()-1)); left < room {
+			position += uint64(left)
+		}
+		if chunk := r.chunkOf(position); chunk.Load() == nil {
+			chunk.Store(unsafe.SliceData(make([]byte, r.chunkBytes())))
 		}
 	}
-	position = r.end
-	r.end += uint64(room)
+	r.end.Store(position + uint64(room))
 	return position, room
 }
 

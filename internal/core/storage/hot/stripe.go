@@ -1,7 +1,9 @@
 package hot
 
 import (
+	"bytes"
 	"sync"
+	"sync/atomic"
 
 	"tidewell.dev/homeport/internal/system/cpucache"
 )
@@ -27,71 +29,89 @@ func (h hash) stripe(of int) int { return int(uint16(h>>16)) * of >> 16 }
 func (h hash) bucket(of int) int { return int(h>>32) * of >> 32 }
 func (h hash) tag() slot         { return max(1, slot(h)%tags) }
 
-// slot is zero, or else an entry's position, above its ring, above how many lines of the processor's cache a hit reads
-// of it, above its tag. Positions have room for a petabyte.
+// slot is zero, or else an entry's position, above its ring, above whether it has an unpacked form, above how many
+// lines of the processor's cache a hit reads of it, above its tag. Positions have room for half a petabyte.
 // A slot outlasts its entry, and then says only that the key was read not long ago.
 type slot uint64
 
 const (
-	tags      = 1 << 12
-	lineSizes = 1 << 4
-	ringSizes = 1 << 2
+	tags        = 1 << 12
+	lineSizes   = 1 << 4
+	unpackedBit = tags * lineSizes
+	ringUnit    = 2 * unpackedBit
+	ringSizes   = 1 << 2
 )
 
-func newSlot(position uint64, ring, wantedBytes int, h hash) slot {
-	lines := min((wantedBytes+cpucache.LineBytes-1)/cpucache.LineBytes, lineSizes-1)
-	return ((slot(position/alignment)*ringSizes+slot(ring))*lineSizes+slot(lines))*tags + h.tag()
+// newSlot takes the value that the entry has. A hit reads its stored form only if it has no other.
+func newSlot(position uint64, ring int, h hash, key Key, v Value) slot {
+	s, wanted := h.tag(), v.Stored
+	if v.Unpacked != nil {
+		s, wanted = s|unpackedBit, v.Unpacked
+	}
+	lines := min((headerBytes+len(key.Bytes)+len(wanted)+cpucache.LineBytes-1)/cpucache.LineBytes, lineSizes-1)
+	return (slot(position/alignment)*ringSizes+slot(ring))*ringUnit + slot(lines)*tags + s
 }
 
 func (s slot) tag() slot        { return s % tags }
 func (s slot) wantedBytes() int { return int(s/tags%lineSizes) * cpucache.LineBytes }
-func (s slot) ring() int        { return int(s / tags / lineSizes % ringSizes) }
-func (s slot) position() uint64 { return uint64(s/tags/lineSizes/ringSizes) * alignment }
+func (s slot) ring() int        { return int(s / ringUnit % ringSizes) }
+func (s slot) position() uint64 { return uint64(s/ringUnit/ringSizes) * alignment }
+
+// cell holds a slot. It changes only under its stripe's lock, and a hint reads it without that.
+type cell struct{ held atomic.Uint64 }
+
+func (c *cell) slot() slot { return slot(c.held.Load()) }
+func (c *cell) set(s slot) { c.held.Store(uint64(s)) }
 
 // bucket fills one line of the processor's cache. No two of its slots have the same tag, so no key has two entries.
-type bucket [8]slot
+type bucket [8]cell
 
 const bucketBytes = cpucache.LineBytes
 
 // stripe is a table for some of the keys.
 type stripe struct {
 	mu      sync.Mutex
-	buckets []bucket // the slice never changes, and is read without the lock
+	buckets []bucket // the slice never changes
 	rings   [rings]ring
 }
 
 func (s *stripe) allocate(bytes int) {
 	slotBytes, stagedBytes := bytes/slotShare, bytes/stagedShare
 	s.buckets = make([]bucket, slotBytes/bucketBytes+1)
-	s.rings[staged] = newRing(stagedBytes)
-	s.rings[noted] = ring{size: s.rings[staged].size}
-	s.rings[protected] = newRing(bytes - slotBytes - stagedBytes)
+	s.rings[staged].allocate(stagedBytes)
+	s.rings[noted].size = s.rings[staged].size
+	s.rings[protected].allocate(bytes - slotBytes - stagedBytes)
 }
 
 func (s *stripe) bucketOf(h hash) *bucket { return &s.buckets[h.bucket(len(s.buckets))] }
 
-// tagged returns the slot that has a hash's tag, if any, and its entry if that is whole.
-func (s *stripe) tagged(h hash) (*slot, entry) {
+// tagged returns the cell that has a hash's tag, if any, with its slot, and its entry if that is whole.
+func (s *stripe) tagged(h hash) (*cell, slot, entry) {
 	b, tag := s.bucketOf(h), h.tag()
 	for i := range b {
-		if found := b[i]; found.tag() == tag {
-			return &b[i], s.rings[found.ring()].at(found.position())
+		if found := b[i].slot(); found.tag() == tag {
+			return &b[i], found, s.rings[found.ring()].at(found.position())
 		}
 	}
-	return nil, nil
+	return nil, 0, nil
 }
 
-func (s *stripe) want(h hash) (found bool) {
-	at, e := s.tagged(h)
-	if e != nil {
-		cpucache.Want(&e[0], at.wantedBytes())
+// want needs no lock, since it reads no entry.
+func (s *stripe) want(h hash) Form {
+	_, found, e := s.tagged(h)
+	if e == nil {
+		return None
 	}
-	return e != nil
+	cpucache.Want(&e[0], found.wantedBytes())
+	if found&unpackedBit == 0 {
+		return Stored
+	}
+	return Unpacked
 }
 
 // find is tagged, and also returns the value if the entry is of that key.
-func (s *stripe) find(h hash, key Key) (*slot, entry, Value) {
-	at, e := s.tagged(h)
+func (s *stripe) find(h hash, key Key) (*cell, entry, Value) {
+	at, _, e := s.tagged(h)
 	if e == nil {
 		return at, nil, Value{}
 	}
@@ -100,36 +120,33 @@ func (s *stripe) find(h hash, key Key) (*slot, entry, Value) {
 
 // use returns a key's value, which lasts until the next change, or an empty one.
 func (s *stripe) use(h hash, key Key) Value {
-	at, e, value := s.find(h, key)
-	if value.Stored != nil && s.rings[at.ring()].nearEnd(at.position()) {
-		*at = newSlot(s.rings[protected].appendCopy(e), protected, at.wantedBytes(), h)
+	at, found, e := s.tagged(h)
+	if e == nil {
+		return Value{}
+	}
+	value := e.value(key)
+	if value.Stored != nil && s.rings[found.ring()].nearEnd(found.position()) {
+		at.set(newSlot(s.rings[protected].appendCopy(e), protected, h, key, value))
 		_, _, value = s.find(h, key)
 	}
 	return value
 }
 
-// wantedBytes is how much of its entry a hit reads. One that wants the stored form of an unpacked value is rare.
-func wantedBytes(key Key, v Value) int {
-	if v.Unpacked != nil {
-		return headerBytes + len(key.Bytes) + len(v.Unpacked)
-	}
-	return headerBytes + len(key.Bytes) + len(v.Stored)
-}
-
 // put appends an entry to a ring, and points a slot at it.
-func (s *stripe) put(at *slot, ring int, h hash, key Key, v Value) {
-	*at = newSlot(s.rings[ring].append(key, v), ring, wantedBytes(key, v), h)
+func (s *stripe) put(at *cell, ring int, h hash, key Key, v Value) {
+	at.set(newSlot(s.rings[ring].append(key, v), ring, h, key, v))
 }
 
 // overwrite gives a key that has an entry another value. A busy record is written and unpacked again and again, and
 // would otherwise fill the ring with its old forms.
-func (s *stripe) overwrite(at *slot, e entry, h hash, key Key, v Value) {
+func (s *stripe) overwrite(at *cell, e entry, h hash, key Key, v Value) {
+	was := at.slot()
 	if headerBytes+len(key.Bytes)+v.bytes() > e.room() {
-		s.put(at, at.ring(), h, key, v)
+		s.put(at, was.ring(), h, key, v)
 		return
 	}
 	e.write(key, v)
-	*at = newSlot(at.position(), at.ring(), wantedBytes(key, v), h)
+	at.set(newSlot(was.position(), was.ring(), h, key, v))
 }
 
 func (s *stripe) add(ringIfCold int, h hash, key Key, v Value) {
@@ -146,11 +163,18 @@ func (s *stripe) add(ringIfCold int, h hash, key Key, v Value) {
 	}
 }
 
+func (s *stripe) addUnpacked(h hash, key Key, v Value) {
+	if at, e, held := s.find(h, key); held.Unpacked == nil && bytes.Equal(held.Stored, v.Stored) {
+		s.overwrite(at, e, h, key, v)
+	}
+}
+
 // leastUseful returns the slot that a new key should take.
-func (s *stripe) leastUseful(h hash) *slot {
+func (s *stripe) leastUseful(h hash) *cell {
 	b := s.bucketOf(h)
 	oldest, greatestAge := 0, 0.0
-	for i, taken := range b {
+	for i := range b {
+		taken := b[i].slot()
 		age := s.rings[taken.ring()].age(taken.position())
 		if taken == 0 || taken.ring() == protected && age > 1 {
 			return &b[i]
@@ -169,7 +193,7 @@ func (s *stripe) refresh(h hash, key Key, stored []byte) {
 	switch at, e, held := s.find(h, key); {
 	case held.Stored == nil:
 	case len(stored) == 0:
-		*at = 0
+		at.set(0)
 	default:
 		s.overwrite(at, e, h, key, Value{Stored: stored})
 	}

@@ -63,8 +63,18 @@ func New(bytes int64, seed uint64) *Table {
 // MostValueBytes is how large a value may be, in all its forms, to be kept under a key of so many bytes.
 func (t *Table) MostValueBytes(keyBytes int) int { return t.entryBytes - headerBytes - keyBytes }
 
-// Hint is where a key's entry would be. Its methods ask the processor for what a lookup will need, and do not wait.
-// The zero value asks for nothing.
+// Form is the best that the table has of a value.
+type Form uint8
+
+// The forms, from the worst to the best.
+const (
+	None Form = iota
+	Stored
+	Unpacked
+)
+
+// Hint is where a key's entry would be. Those of its methods that ask the processor for what a lookup will need take
+// no lock, and do not wait. The zero value asks for nothing.
 type Hint struct {
 	stripe *stripe
 	hash   hash
@@ -78,19 +88,32 @@ func (t *Table) locate(key []byte) (*stripe, hash) {
 // WantBucket is the first step toward a lookup.
 func (t *Table) WantBucket(key []byte) Hint {
 	s, h := t.locate(key)
-	cpucache.Want(s.bucketOf(h), bucketBytes)
+	cpucache.Want(s.bucketOf(h), 1)
 	return Hint{s, h}
 }
 
-// WantEntry is the second step, once the bucket has had time to come. It reports whether there seems to be an entry.
-func (h Hint) WantEntry() bool {
+// WantForm is the second step, once the bucket has had time to come. It returns the form that there seems to be.
+func (h Hint) WantForm() Form {
 	if h.stripe == nil {
-		return false
+		return None
 	}
+	return h.stripe.want(h.hash)
+}
+
+// WantEntry is WantForm for a reader to whom either form will do.
+func (h Hint) WantEntry() bool { return h.WantForm() != None }
+
+// AppendBest is the last step. It appends the best form of the key's value to a buffer, or returns nil.
+func (h Hint) AppendBest(to []byte, key Key) ([]byte, Form) {
 	h.stripe.mu.Lock()
-	found := h.stripe.want(h.hash)
-	h.stripe.mu.Unlock()
-	return found
+	defer h.stripe.mu.Unlock()
+	switch value := h.stripe.use(h.hash, key); {
+	case value.Unpacked != nil:
+		return append(to, value.Unpacked...), Unpacked
+	case value.Stored != nil:
+		return append(to, value.Stored...), Stored
+	}
+	return nil, None
 }
 
 // lock returns the stripe of a key, which the caller must unlock.
@@ -104,21 +127,10 @@ func (t *Table) lock(key Key) (*stripe, hash) {
 func (t *Table) AppendStored(to []byte, key Key) []byte {
 	s, h := t.lock(key)
 	defer s.mu.Unlock()
-	return appendAny(to, s.use(h, key).Stored)
-}
-
-// AppendUnpacked is AppendStored for the other form.
-func (t *Table) AppendUnpacked(to []byte, key Key) []byte {
-	s, h := t.lock(key)
-	defer s.mu.Unlock()
-	return appendAny(to, s.use(h, key).Unpacked)
-}
-
-func appendAny(to, value []byte) []byte {
-	if value == nil {
-		return nil
+	if stored := s.use(h, key).Stored; stored != nil {
+		return append(to, stored...)
 	}
-	return append(to, value...)
+	return nil
 }
 
 // Keep reports whether the table has a key. If so, it will for a while longer.
@@ -145,6 +157,16 @@ func (t *Table) add(ringIfCold int, key Key, value Value) {
 	s, h := t.lock(key)
 	defer s.mu.Unlock()
 	s.add(ringIfCold, h, key, value)
+}
+
+// AddUnpacked gives a key's entry an unpacked form, if it still has the stored one that this was made of.
+func (t *Table) AddUnpacked(at Hint, key Key, value Value) {
+	if len(value.Stored) == 0 || value.Unpacked == nil || value.bytes() > t.MostValueBytes(len(key.Bytes)) {
+		return
+	}
+	at.stripe.mu.Lock()
+	defer at.stripe.mu.Unlock()
+	at.stripe.addUnpacked(at.hash, key, value)
 }
 
 // Refresh replaces a key's value, if the table has the key, and leaves it no unpacked form. An empty value removes it.

@@ -25,8 +25,15 @@ func TestAKeyHasItsLatestValueOrNone(t *testing.T) {
 		if len(values[n])%3 != 0 {
 			value.Unpacked = unpack(values[n])
 		}
-		table.WantBucket(key.Bytes).WantEntry()
-		switch stored, unpacked := table.AppendStored(nil, key), table.AppendUnpacked(nil, key); {
+		hint := table.WantBucket(key.Bytes)
+		seems := hint.WantForm()
+		unpacked, form := hint.AppendBest(nil, key)
+		if form != Unpacked {
+			unpacked = nil
+		}
+		switch stored := table.AppendStored(nil, key); {
+		case form != None && form != seems:
+			t.Fatalf("at step %d, key %d seemed to have form %d, and has %d", step, n, seems, form)
 		case stored != nil && !bytes.Equal(stored, value.Stored), unpacked != nil && !bytes.Equal(unpacked, value.Unpacked):
 			t.Fatalf("at step %d, key %d has %.12q and %.12q, and not %.12q", step, n, stored, unpacked, values[n])
 		case step%50 == 0:
@@ -35,8 +42,11 @@ func TestAKeyHasItsLatestValueOrNone(t *testing.T) {
 		case step%5 == 0:
 			values[n] = next
 			table.Refresh(key, next)
+			table.AddUnpacked(hint, key, value) // by a reader that was overtaken
 		case unpacked != nil:
 			unpackedHits++
+		case stored != nil && step%3 == 0:
+			table.AddUnpacked(hint, key, value)
 		case stored != nil:
 			hits++
 			table.Add(key, value)
@@ -82,7 +92,7 @@ func TestABusyKeyDisplacesNothing(t *testing.T) {
 		table.Add(keyOf(1), value)
 		table.Refresh(keyOf(1), value.Stored)
 	}
-	if table.AppendUnpacked(nil, keyOf(0)) == nil {
+	if _, form := table.WantBucket(keyOf(0).Bytes).AppendBest(nil, keyOf(0)); form != Unpacked {
 		t.Fatal("the quiet key is gone")
 	}
 }

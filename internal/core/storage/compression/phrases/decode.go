@@ -3,6 +3,8 @@ package phrases
 import (
 	"encoding/binary"
 	"slices"
+
+	"tidewell.dev/homeport/internal/system/cpucache"
 )
 
 // block is how much text is copied at once, and so how far Decode may write past the end of a document.
@@ -22,7 +24,7 @@ func (t *Table) Decode(to, code []byte, size int) []byte {
 	n, end := len(to), len(to)+size
 	out := slices.Grow(to, size+block)[:end+block]
 	texts := t.stored[:cap(t.stored)]
-	t.prefetch()
+	t.WantContents()
 	p, at := &t.phrases[noField], uint(0)
 	for n < end {
 		held, number := bitsAt(code, at), uint64(p.next)
@@ -61,19 +63,12 @@ func (t *Table) Decode(to, code []byte, size int) []byte {
 	return out[:end]
 }
 
-// prefetch reads from each cache line of the phrases that save most, which come first. A tenant's table is seldom in
-// the processor's cache, and these reads overlap, where decoding's own would each wait for the one before.
-//
-//go:noinline
-func (t *Table) prefetch() (sum uint8) {
-	const lineBytes, phrasesInLine, lines = 64, 8, 24
-	for i := 0; i < min(len(t.phrases), lines/2*phrasesInLine); i += phrasesInLine {
-		sum += t.phrases[i].length
-	}
-	for i := 0; i < min(len(t.stored), lines*lineBytes); i += lineBytes {
-		sum += t.stored[i]
-	}
-	return sum
+// WantContents asks the processor for the phrases that save most, which come first. A tenant's table is seldom in its
+// cache, and these misses overlap, where decoding's own would each wait for the one before.
+func (t *Table) WantContents() {
+	const phrases, storedBytes = 96, 24 * cpucache.LineBytes
+	cpucache.WantSlice(t.phrases[:min(len(t.phrases), phrases)])
+	cpucache.WantSlice(t.stored[:min(len(t.stored), storedBytes)])
 }
 
 func fieldLength(held uint64, usual int) (length int, width uint) {
