@@ -10,7 +10,7 @@ func init() {
 		oneEdit("reads: answer at once what the caller may not ask", atOnce, " && s.permit(caller, request) == nil", "", sameAnswers),
 		oneEdit("reads: answer at once what is invalid", atOnce, " && validate.Request(request) == nil", "", sameAnswers),
 		oneEdit("reads: answer at once despite an unknown field",
-			"../node/api/validate/decode.go", "if refusal != nil || o.unknown {", "if refusal != nil {", sameAnswers),
+			"../node/api/validate/room.go", "if refusal != nil || o.unknown {", "if refusal != nil {", sameAnswers),
 		oneEdit("reads: answer a gateway's caller who was revoked meanwhile", atOnce, "case a.recheck && ", "case false && ", revoked),
 		oneEdit("reads: answer a lone caller who was revoked meanwhile",
 			lone, "s.keyring.Recheck(l.caller); refusal != nil", "s.keyring.Recheck(l.caller); false", revoked),
@@ -20,7 +20,7 @@ func init() {
 			catcher{"internal/node/api", "TestOneTenantsLargeReadsDoNotHoldUpItsBatch"}),
 		oneEdit("reads: keep what an interrupted read has unpacked", "shard/reads/unpacked.go", " || r.interrupted()", "", disturbed),
 		oneEdit("reads: keep what a read has unpacked across a purge", "shard/reads/unpacked.go", " || r.purged()", "", disturbed),
-		oneEdit("reads: name an old record by the last span", "shard/cache/view_hint.go", " || offset < head.Offset", "",
+		oneEdit("reads: name an old record by the last span", "shard/cache/view_hint.go", "offset < starts[len(starts)-1].Offset", "false",
 			catcher{"internal/core/shard/cache", "TestAViewNamesThePositionsThatItsLogsDo"}),
 	)
 }

@@ -104,7 +104,7 @@ func (s *Shard) publishAhead(restated, interrupted bool) *cache.View {
 		v.ShardState, v.Takeovers, v.StrandedOpen, v.StrandedStates = state.ShardState, state.Takeovers, state.StrandedOpen, state.StrandedStates
 		v.Keys, v.Dictionaries, v.Ready, v.Leading = s.keys, s.dictionaries, s.status.Ready, s.status.Leading
 		v.HeldGenerations, v.OldKeys = state.HeldGenerations, apply.Furthest(apply.Furthest(state.KeysExpired, state.KeysExpiring), apply.OldInboxKeys(state))
-		v.History = s.Group.History()
+		v.History, v.Spans = s.Group.History(), cache.SpansOf(v.ShardState)
 		v.Purges, v.HasDeletions = s.purges, state.HasDeletions
 		v.Level = apply.LevelOf(state)
 		v.Doubts = apply.DoubtsOfNonOwner(state)

@@ -50,8 +50,8 @@ func isBrief(request *pb.Request) bool {
 }
 
 // looksBrief reports whether an encoded request is worth decoding to be tried at once.
-func (s *Server) looksBrief(head validate.Glimpse, encoded []byte) bool {
-	return s.reader != nil && len(encoded) <= mostReadBytes && head.MayReadRecords
+func (s *Server) looksBrief(encoded []byte) bool {
+	return s.reader != nil && len(encoded) <= mostReadBytes && validate.MayReadRecords(encoded)
 }
 
 // beginAtOnce reports whether reads may be tried in a turn. If so, endAtOnce must follow.
@@ -94,7 +94,7 @@ type trying struct {
 	stream  *exchange
 	caller  *pb.Credential
 	recheck bool // as in a batch
-	wary    bool // a turn of the stream was slow lately, perhaps for the disk
+	wary    bool // reads are waiting for the disk, or a turn of the stream was slow lately
 
 	arrived, now machine.Instant
 	bytesLeft    int
@@ -125,7 +125,7 @@ func (e *exchange) readAtOnce(group callerGroup, arrived machine.Instant) *batch
 	a := attempts.Get().(*attempt)
 	defer attempts.Put(a)
 	a.trying = trying{stream: e, caller: group.caller, recheck: e.rechecks(group.caller), arrived: arrived}
-	a.rest, a.wary = group.encoded, arrived < e.slowUntil
+	a.rest, a.wary = group.encoded, arrived < e.slowUntil || e.server.readsDisk()
 	a.readForATurn()
 	for a.hasMore() && a.usedUp && !a.hog.found && e.nextTurn() {
 		e.payFor(group.caller)
@@ -170,12 +170,20 @@ func (a *attempt) decodeRun() {
 	a.requests, a.encoded, a.taken = a.requests[:0], a.encoded[:0], 0
 	for i, bytes := range run {
 		kept = append(kept, bytes...)
-		if request := a.rooms[i].Decode(kept[len(kept)-len(bytes):]); request != nil && a.stream.server.mayTry(a.caller, request, a.wary) {
+		if request := a.rooms[i].Decode(kept[len(kept)-len(bytes):]); a.mayTry(request) {
 			a.requests, a.encoded = append(a.requests, request), append(a.encoded, bytes)
 		} else {
 			a.untried = append(a.untried, bytes)
 		}
 	}
+}
+
+// mayTry takes nil for a request that could not be decoded.
+func (a *attempt) mayTry(request *pb.Request) bool {
+	if request == nil || request.Bearer != "" && a.stream.shared() == nil {
+		return false
+	}
+	return a.stream.server.mayTry(a.caller, request, a.wary)
 }
 
 // takeResponse deals with that of the run's next request, and reports whether to go on.

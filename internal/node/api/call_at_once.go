@@ -18,7 +18,7 @@ type loneAttempt struct {
 
 // callAtOnce tries a lone request if that is a brief read. A bulky answer is left for its quota account to pay for.
 func (s *Server) callAtOnce(l *lone, deliver func(*pb.Response)) (a loneAttempt) {
-	if s.reader == nil || l.request == nil || !s.mayTry(l.caller, l.request, false) || !s.beginAtOnce(l.turn) {
+	if s.reader == nil || l.request == nil || !s.mayTry(l.caller, l.request, s.readsDisk()) || !s.beginAtOnce(l.turn) {
 		return a
 	}
 	began, size := l.arrived.Add(l.turn.Waited()), 0
@@ -59,7 +59,7 @@ func (s *Server) callAtOnce(l *lone, deliver func(*pb.Response)) (a loneAttempt)
 
 // decodeIfRead returns nil unless a request may be worth trying at once. Its bytes must never change.
 func (s *Server) decodeIfRead(encoded []byte) *pb.Request {
-	if !s.looksBrief(validate.Glance(encoded), encoded) {
+	if !s.looksBrief(encoded) {
 		return nil
 	}
 	return new(validate.Room).Decode(encoded)

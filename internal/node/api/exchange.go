@@ -267,12 +267,7 @@ func (e *exchange) admit(holder *pb.Credential, encoded [][]byte) (m message) {
 		var passes []pass
 		reads := group.encoded[:0]
 		for i, bytes := range group.encoded {
-			head := validate.Glance(bytes)
-			if len(head.Bearer) > 0 && shared == nil {
-				e.refuse(head.ID, errBearer) // Its sender expects it to be allowed no more than that token is.
-				continue
-			}
-			if e.server.looksBrief(head, bytes) {
+			if e.server.looksBrief(bytes) {
 				reads = append(reads, bytes)
 				continue
 			}
@@ -301,6 +296,10 @@ func (e *exchange) admit(holder *pb.Credential, encoded [][]byte) (m message) {
 
 // admitOne appends a request's pass, unless it refuses the request or has it wait for memory.
 func (e *exchange) admitOne(passes []pass, caller *pb.Credential, encoded []byte) []pass {
+	if id, bearer := validate.Envelope(encoded); len(bearer) > 0 && e.shared() == nil {
+		e.refuse(id, errBearer) // Its sender expects it to be allowed no more than that token is.
+		return passes
+	}
 	p, refusal := e.server.admitEncoded(caller, encoded)
 	if refusal == nil {
 		return append(passes, p)

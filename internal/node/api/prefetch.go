@@ -32,12 +32,11 @@ type diskWait struct {
 	bytes   int64
 }
 
-// mayAwaitDisk reports whether a read should be left to a task. One that is wary fears the disk though few reads need it.
+func (s *Server) readsDisk() bool { return s.prefetcher != nil && s.prefetcher.ReadsDisk() }
+
+// mayAwaitDisk reports whether a read should be left to a task. Only one that is wary is looked into.
 func (s *Server) mayAwaitDisk(request *pb.Request, wary bool) bool {
-	if s.prefetcher == nil {
-		return wary
-	}
-	return (wary || s.prefetcher.ReadsDisk()) && !s.prefetcher.InMemory(request)
+	return wary && (s.prefetcher == nil || !s.prefetcher.InMemory(request))
 }
 
 // prefetch asks the disk for what the task's next reads will need. It reports whether they must wait for awaitDisk.

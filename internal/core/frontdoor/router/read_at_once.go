@@ -29,7 +29,7 @@ func (r *Router) Read(requests []*pb.Request, take func(*pb.Response) (more bool
 	}
 }
 
-var readers = sync.Pool{New: func() any { return new(reads.Reader) }}
+var readers = sync.Pool{New: func() any { return reads.NewReader() }}
 
 // directRead is one call of Read. All its requests had arrived by now.
 type directRead struct {

@@ -18,6 +18,7 @@ import (
 // View is what readers off the loop know of a shard. It is never changed once published.
 type View struct {
 	*ownership.ShardState
+	Spans          Spans
 	Gist           Gist
 	Keys           keyspace.Keys
 	Dictionaries   *keyspace.Dictionaries // of the same bank

@@ -14,20 +14,12 @@ type Gist struct {
 	region, claimant                pb.Region
 	readable, catchingUp, regaining bool
 	terms                           Terms
-	// These are the first positions of each log's last span, which most records are of.
-	east, west ownership.Position
 }
 
 // GistOf takes a state that may be nil.
 func GistOf(a *ownership.ShardState) Gist {
 	if a == nil {
 		return Gist{}
-	}
-	headOf := func(origin pb.Region) ownership.Position {
-		if spans := a.Log(origin).GetSpans(); len(spans) > 0 {
-			return a.Position(origin, spans[len(spans)-1].First)
-		}
-		return ownership.Position{}
 	}
 	return Gist{
 		region: a.Region, claimant: a.Claimant,
@@ -36,7 +28,6 @@ func GistOf(a *ownership.ShardState) Gist {
 			Term: ownership.Term(a.Term), Forgotten: a.ForgottenTerm, TakeoverID: a.TakeoverId,
 			EpochBumps: a.GetOutbox().GetEpochBumps(),
 		},
-		east: headOf(pb.East), west: headOf(pb.West),
 	}
 }
 
@@ -46,16 +37,43 @@ func (v *View) CatchingUp() bool { return v.Gist.catchingUp }
 // IsRemote reports whether a region is the other one.
 func (v *View) IsRemote(region pb.Region) bool { return region != v.Gist.region }
 
+// Spans has the first position of each span of both logs, side by side. To find one in a log would be to follow a
+// pointer at each step of the search.
+type Spans struct{ east, west []ownership.Position }
+
+// SpansOf takes a state that may be nil.
+func SpansOf(a *ownership.ShardState) Spans {
+	if a == nil {
+		return Spans{}
+	}
+	startsOf := func(origin pb.Region) (starts []ownership.Position) {
+		for _, span := range a.Log(origin).GetSpans() {
+			starts = append(starts, a.Position(origin, span.First))
+		}
+		return starts
+	}
+	return Spans{startsOf(pb.East), startsOf(pb.West)}
+}
+
 // Position is that of the view's state.
 func (v *View) Position(origin pb.Region, offset uint64) ownership.Position {
-	head := &v.Gist.east
+	starts := v.Spans.east
 	if origin == pb.West {
-		head = &v.Gist.west
+		starts = v.Spans.west
 	}
-	if head.Offset == 0 || head.Origin != origin || offset < head.Offset {
+	for len(starts) > 0 && offset < starts[len(starts)-1].Offset {
+		if half := len(starts) / 2; offset < starts[half].Offset {
+			starts = starts[:half]
+		} else {
+			starts = starts[half : len(starts)-1]
+		}
+	}
+	if len(starts) == 0 || !origin.Valid() {
 		return v.ShardState.Position(origin, offset)
 	}
-	return ownership.Position{Origin: origin, Incarnation: head.Incarnation, Offset: offset, Term: head.Term, Key: head.Key}
+	p := starts[len(starts)-1]
+	p.Offset = offset
+	return p
 }
 
 // WantView asks the processor for what every read needs of the replica's view. It does not wait.

@@ -9,13 +9,13 @@ import (
 
 func TestAViewNamesThePositionsThatItsLogsDo(t *testing.T) {
 	var spans []*ownership.Span
-	for i := range uint64(4) {
+	for i := range uint64(9) {
 		state := &ownership.ShardState{
 			Region: pb.West, Outbox: &ownership.Log{Spans: spans}, Inbox: &ownership.Log{Spans: spans[:i/2]},
 		}
-		v := &View{ShardState: state, Gist: GistOf(state)}
+		v := &View{ShardState: state, Spans: SpansOf(state)}
 		for _, origin := range []pb.Region{0, pb.East, pb.West} {
-			for offset := range uint64(20) {
+			for offset := range uint64(45) {
 				if got, want := v.Position(origin, offset), state.Position(origin, offset); got != want {
 					t.Fatalf("with %d spans the view gives %v, and the logs %v", i, got, want)
 				}

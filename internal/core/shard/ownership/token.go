@@ -49,6 +49,22 @@ const (
 // Strict, so that a position has one spelling.
 var spelling = base64.RawURLEncoding.Strict()
 
+// appendSpelled is spelling.AppendEncode, six bytes at a time. That took a tenth of a get.
+func appendSpelled(to, b []byte) []byte {
+	const alphabet = "ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz0123456789-_"
+	var padded [tokenBytes + 8]byte
+	var spelled [SpelledBytes]byte
+	size := copy(padded[:tokenBytes], b)
+	for from, at := 0, 0; from < size; from, at = from+6, at+8 {
+		held, eight := binary.BigEndian.Uint64(padded[from:]), (*[8]byte)(spelled[at:])
+		eight[0], eight[1] = alphabet[held>>58], alphabet[held>>52&63]
+		eight[2], eight[3] = alphabet[held>>46&63], alphabet[held>>40&63]
+		eight[4], eight[5] = alphabet[held>>34&63], alphabet[held>>28&63]
+		eight[6], eight[7] = alphabet[held>>22&63], alphabet[held>>16&63]
+	}
+	return append(to, spelled[:(8*size+5)/6]...)
+}
+
 // ETag returns the ETag of the records that the entry put.
 func (p Position) ETag() string {
 	return string(p.AppendETag(make([]byte, 0, SpelledBytes)))
@@ -57,7 +73,7 @@ func (p Position) ETag() string {
 // AppendETag is ETag in the caller's memory.
 func (p Position) AppendETag(to []byte) []byte {
 	var b [tokenBytes]byte
-	return spelling.AppendEncode(to, p.appendName(b[:0]))
+	return appendSpelled(to, p.appendName(b[:0]))
 }
 
 // Token returns the position as a client of the tenant holds it. It ends in a MAC, which no client can
@@ -73,7 +89,7 @@ func (p Position) AppendToken(to []byte, tenant string) []byte {
 	// A term's low bits are mostly zero; rotated, it takes a byte or two.
 	b := binary.AppendUvarint(p.appendName(buffer[:0]), bits.RotateLeft64(uint64(p.Term), -numberShift+1))
 	b = binary.BigEndian.AppendUint64(b, p.Key.mac(tenant, b))
-	return spelling.AppendEncode(to, binary.BigEndian.AppendUint32(b, checksum(tenant, b)))
+	return appendSpelled(to, binary.BigEndian.AppendUint32(b, checksum(tenant, b)))
 }
 
 // ParseToken returns the position that a token claims. Log.Authenticate says whether to believe it.

@@ -117,3 +117,12 @@ func BenchmarkToken(b *testing.B) {
 		}
 	})
 }
+
+func TestBytesAreSpelledAsBase64(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		b := rapid.SliceOfN(rapid.Byte(), 0, tokenBytes).Draw(t, "bytes")
+		if got, want := string(appendSpelled([]byte("a"), b)), "a"+spelling.EncodeToString(b); got != want {
+			t.Fatalf("%x is spelled %q, and not %q", b, got, want)
+		}
+	})
+}

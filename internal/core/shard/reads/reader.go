@@ -43,11 +43,18 @@ type Replica struct {
 }
 
 // Reader makes one read after another, of any shards, in the same memory. Fresh memory is never in the
-// processor's cache. The zero value is ready.
+// processor's cache.
 type Reader struct {
 	r    Reading
 	run  []upcoming
 	keys []byte // of those
+}
+
+// NewReader returns one that is worth keeping.
+func NewReader() *Reader {
+	reader := &Reader{}
+	reader.r.tokens = new([keptTokens]madeToken)
+	return reader
 }
 
 func (s *Replica) readWith(r *Reading, request *pb.Request) (response *pb.Response, answer Answer) {

@@ -14,11 +14,19 @@ type responseMemory struct {
 	texts strings.Builder
 	// records is overwritten by the next read.
 	records []pb.Record
+	// tokens has those that were lately made, by their offsets, or is nil. Half of all gets are of a few hundred tenants.
+	tokens *[keptTokens]madeToken
+}
+
+type madeToken struct {
+	position      ownership.Position
+	tenant, token string
 }
 
 const (
 	sharedTextBytes = 4 << 10
 	sharedRecords   = 128
+	keptTokens      = 512
 )
 
 func (m *responseMemory) beginRead() {
@@ -43,7 +51,15 @@ func (m *responseMemory) etagOf(p ownership.Position) string {
 
 func (m *responseMemory) tokenOf(p ownership.Position, tenant string) string {
 	var b [ownership.SpelledBytes]byte
-	return m.text(p.AppendToken(b[:0], tenant))
+	if m.tokens == nil {
+		return m.text(p.AppendToken(b[:0], tenant))
+	}
+	made := &m.tokens[(p.Offset^p.Incarnation)%keptTokens]
+	if made.position != p || made.tenant != tenant {
+		both := m.text(append(p.AppendToken(b[:0], tenant), tenant...))
+		made.position, made.token, made.tenant = p, both[:len(both)-len(tenant)], both[len(both)-len(tenant):]
+	}
+	return made.token
 }
 
 func (m *responseMemory) newRecord() *pb.Record {

@@ -30,34 +30,32 @@ func Batch(requests [][]byte, batch []byte) ([][]byte, *pb.Error) {
 	return requests, nil
 }
 
-// Glimpse is what the envelope of an encoded request says, as far as that can be read.
-type Glimpse struct {
-	ID     uint64
-	Bearer []byte
-	// MayReadRecords says that it has a get, a get of many or a list.
-	MayReadRecords bool
-}
-
-// Glance reads a request's envelope, and checks nothing.
-func Glance(encoded []byte) (g Glimpse) {
+// MayReadRecords reports whether an encoded request has a get, a get of many or a list. It checks nothing.
+func MayReadRecords(encoded []byte) bool {
+	if len(encoded) > 0 && encoded[0] == getTag {
+		return true
+	}
 	for fields := 0; len(encoded) > 0 && fields < limits.MessageFields; fields++ {
 		var f field
-		switch f, encoded, _ = nextField(encoded); f.number { // What is damaged has no rest, and Measure refuses it.
-		case idField:
-			g.ID = f.integer
-		case bearerField:
-			g.Bearer = f.bytes
-		case getField, getManyField, listField:
-			g.MayReadRecords = true
+		if f, encoded, _ = nextField(encoded); f.number == getField || f.number == getManyField || f.number == listField {
+			return true
 		}
 	}
-	return g
+	return false
 }
 
 // Envelope returns the id and the bearer token of an encoded request, as far as they can be read.
 func Envelope(encoded []byte) (id uint64, bearer []byte) {
-	g := Glance(encoded)
-	return g.ID, g.Bearer
+	for fields := 0; len(encoded) > 0 && fields < limits.MessageFields; fields++ {
+		var f field
+		switch f, encoded, _ = nextField(encoded); f.number { // What is damaged has no rest, and Measure refuses it.
+		case idField:
+			id = f.integer
+		case bearerField:
+			bearer = f.bytes
+		}
+	}
+	return id, bearer
 }
 
 // Outline is what is known of an encoded request before it is decoded.
@@ -197,35 +195,6 @@ func (o *Outline) blank() *pb.Request {
 		return &pb.Request{}
 	}
 	return new(Room).blankGet()
-}
-
-// Room is the memory of a decoded request, and of its body if that is a get.
-type Room struct {
-	request pb.Request
-	body    pb.Request_Get
-	get     pb.GetRequest
-}
-
-func (r *Room) blankGet() *pb.Request {
-	r.request.Body, r.body.Get = &r.body, &r.get
-	return &r.request
-}
-
-// Decode measures a request and decodes it, in place of the room's last. It returns nil for one that [Measure] or
-// [Outline.Decode] would refuse. The request's strings lie in the encoded bytes, which must never change.
-func (r *Room) Decode(encoded []byte) *pb.Request {
-	o, refusal := Measure(encoded)
-	if refusal != nil || o.unknown {
-		return nil
-	}
-	*r = Room{}
-	if o.body.number == getField {
-		r.blankGet()
-	}
-	if r.request.UnmarshalVTUnsafe(encoded) != nil {
-		return nil
-	}
-	return &r.request
 }
 
 // field is one field on the wire, with its value if that is bytes, a varint or a fixed64.
