@@ -5,11 +5,13 @@ import (
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
-// ReadsDisk reports whether reads are waiting for the disk. Safe from any goroutine.
-func (c *Core) ReadsDisk() bool { return c.host.ReadsDisk() }
+// ReadsPromptly reports whether the store can tell that a read would wait for the disk. Safe from any goroutine.
+func (c *Core) ReadsPromptly() bool { return c.host.ReadsPromptly() }
 
-// InMemory reports whether a read will probably not need the disk. Safe from any goroutine.
-func (c *Core) InMemory(request *pb.Request) bool { return c.router.InMemory(request) }
+// ReadPromptly is router.Router.ReadPromptly.
+func (c *Core) ReadPromptly(requests []*pb.Request, take func(*pb.Response) (more bool)) {
+	c.router.ReadPromptly(requests, take)
+}
 
 // NewPrefetch returns nil while reads are not waiting for the disk. Safe from any goroutine.
 func (c *Core) NewPrefetch() *storage.Prefetch { return c.host.NewPrefetch() }

@@ -7,6 +7,8 @@ import "io"
 type Gatherer interface {
 	// Missing reports whether reads have lately had to wait for the disk.
 	Missing() bool
+	// Able reports whether ReadCached can make any read, as far as is known.
+	Able() bool
 	// ReadCached makes a read if that needs no wait for the disk.
 	ReadCached(*Read)
 	// ReadAll makes those of some reads that are not done. Urgent ones overtake others that wait for the disk. It

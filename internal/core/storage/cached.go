@@ -180,15 +180,7 @@ func (s *Space) appendCached(to, key []byte) []byte {
 	return to
 }
 
-// appendBest is appendCached for the best form that the table has.
-func (s *Space) appendBest(to []byte, key hot.Key, at Hint) ([]byte, hot.Form) {
-	to, form := at.AppendBest(to, key) // No entry is of a section that has no era.
-	if form == hot.None || !s.mayUseHit(key.Bytes) {
-		return nil, hot.None
-	}
-	return to, form
-}
-
+// mayUseHit reports false if the key is to be read from the files, however long that takes.
 func (s *Space) mayUseHit(key []byte) bool {
 	if selfcheck.On() {
 		s.checkCached(key)

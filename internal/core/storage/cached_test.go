@@ -19,12 +19,20 @@ import (
 type coldDisk struct {
 	vfs.FS
 	missing      bool
+	cached       func() bool // if set, says whether the kernel has what is asked for after all
 	reads, waits int
 }
 
 func (d *coldDisk) Gatherer() vfs.Gatherer { return d }
 func (d *coldDisk) Missing() bool          { return d.missing }
-func (*coldDisk) ReadCached(*vfs.Read)     {}
+func (*coldDisk) Able() bool               { return true }
+
+func (d *coldDisk) ReadCached(r *vfs.Read) {
+	if d.cached != nil && d.cached() {
+		n, _ := r.File.ReadAt(r.Data, r.Offset)
+		r.Done = n == len(r.Data)
+	}
+}
 
 func (d *coldDisk) ReadAll(reads []vfs.Read, _ bool) {
 	d.waits++
@@ -164,7 +172,7 @@ func TestAReadThatIsOvertakenBringsNothingBack(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			s := newShop(t, 5)
 			s.write(1)
-			_, err := new(Unpacking).Get(s.space, record(0), &overtaken{change: func() { change(s) }})
+			_, err := new(Unpacking).Get(&Live{Space: s.space}, record(0), &overtaken{change: func() { change(s) }})
 			must(t, err)
 			s.readOften(s.space, s.model, 5)
 		})
@@ -174,7 +182,7 @@ func TestAReadThatIsOvertakenBringsNothingBack(t *testing.T) {
 // No memtable has the key, so none has a value to say that it was dropped.
 func TestAReadOfASavedKeyThatADropOvertakesBringsNothingBack(t *testing.T) {
 	s := newShop(t, 5)
-	_, err := new(Unpacking).Get(s.space, record(0), &overtaken{change: func() { s.drop(everything) }})
+	_, err := new(Unpacking).Get(&Live{Space: s.space}, record(0), &overtaken{change: func() { s.drop(everything) }})
 	must(t, err)
 	s.readOften(s.space, s.model, 5)
 }

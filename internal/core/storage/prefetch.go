@@ -14,15 +14,6 @@ type Prefetch = segments.Prefetch
 // NewPrefetch returns nil while reads are not waiting for the disk. It does not block.
 func (s *Store) NewPrefetch() *Prefetch { return s.engine.NewPrefetch() }
 
-// InMemory reports whether a Get that is made soon will probably need no file. It does not block.
-func (s *Space) InMemory(key []byte) bool {
-	if (stage{s}).Keep(key) {
-		return true
-	}
-	_, decided := s.getUnsaved(committed, key)
-	return decided
-}
-
 // PrefetchKey adds what a Get will need.
 func (s *Space) PrefetchKey(p *Prefetch, key []byte) {
 	_, decided := s.getUnsaved(committed, key)

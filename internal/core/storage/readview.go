@@ -79,15 +79,16 @@ func (s *Space) scan(at progress, way direction, start, end []byte, visit func(k
 	if bytes.Compare(start, end) >= 0 {
 		return nil
 	}
-	m, saved, err := s.pinRange(at, start, end)
+	m, saved, err := s.pinRange(at, start, end, nil)
 	if err != nil {
 		return err
 	}
 	return errors.Join(m.merge(saved, way, start, end, visit), saved.Close())
 }
 
-func (s *Space) pinRange(at progress, start, end []byte) (readView, *segments.Iterator, error) {
-	open := func() (*segments.Iterator, error) { return s.saved.Iterate(engine.Range{Start: start, End: end}) }
+func (s *Space) pinRange(at progress, start, end []byte, p *segments.Prompt) (readView, *segments.Iterator, error) {
+	within := engine.Range{Start: start, End: end}
+	open := func() (*segments.Iterator, error) { return s.saved.IteratePromptly(within, p) }
 	return pin(s, at, open, func(unread *segments.Iterator) { _ = unread.Close() })
 }
 

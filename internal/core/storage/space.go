@@ -47,7 +47,7 @@ func committed(l *memtable) *extent { return &l.committed }
 func written(l *memtable) *extent   { return &l.written }
 
 // Get implements Reader, as do the scans.
-func (s *Space) Get(key []byte) ([]byte, error) { return s.get(committed, key) }
+func (s *Space) Get(key []byte) ([]byte, error) { return s.get(committed, key, nil) }
 
 func (s *Space) Scan(start, end []byte, visit func(key, value []byte) bool) error {
 	return s.scan(committed, forward, start, end, visit)
@@ -58,25 +58,17 @@ func (s *Space) ScanBackward(start, end []byte, visit func(key, value []byte) bo
 }
 
 // get may find beneath the memtables a value that was set after it looked at those. That is no less true.
-func (s *Space) get(at progress, key []byte) ([]byte, error) {
+func (s *Space) get(at progress, key []byte, prompt *segments.Prompt) ([]byte, error) {
 	since := s.revision()
 	if value, decided := s.getUnsaved(at, key); decided {
 		return value, nil
 	}
-	value, cached, err := s.appendSaved(nil, key)
-	if !cached {
-		s.offer(key, hot.Value{Stored: value}, since)
+	if value := s.appendCached(nil, key); value != nil {
+		return value, nil
 	}
+	value, err := s.saved.Fetch(key, nil, &segments.Hint{}, prompt)
+	s.offer(key, hot.Value{Stored: value}, since)
 	return value, err
-}
-
-// appendSaved appends the value of a key that the memtables do not decide. It returns nil if the key is missing.
-func (s *Space) appendSaved(to, key []byte) (value []byte, cached bool, err error) {
-	if value := s.appendCached(to, key); value != nil {
-		return value, true, nil
-	}
-	value, err = s.saved.Get(key, to)
-	return value, false, err
 }
 
 // getUnsaved returns a key's value if the memtables decide it.
@@ -109,7 +101,7 @@ type Batch struct{ space *Space }
 func (s *Space) Batch() Batch { return Batch{s} }
 
 // Get implements Reader, as do the scans.
-func (b Batch) Get(key []byte) ([]byte, error) { return b.space.get(written, key) }
+func (b Batch) Get(key []byte) ([]byte, error) { return b.space.get(written, key, nil) }
 
 func (b Batch) Scan(start, end []byte, visit func(key, value []byte) bool) error {
 	return b.space.scan(written, forward, start, end, visit)

@@ -61,7 +61,7 @@ func (u *unpacker) Unpack(to, stored []byte, mostBytes int) []byte {
 }
 
 func (u *unpacker) Get(key []byte) ([]byte, error) {
-	value, err := u.Unpacking.Get(u.space, key, u)
+	value, err := u.Unpacking.Get(&Live{Space: u.space}, key, u)
 	return bytes.Clone(bytes.TrimPrefix(value, []byte(unpackedMark))), err
 }
 
@@ -74,7 +74,7 @@ func (u *unpacker) ScanBackward(start, end []byte, visit visitor) error {
 }
 
 func (u *unpacker) scan(span Span, visit visitor) error {
-	return u.Unpacking.Scan(u.space, span, u, func(key, value []byte) bool {
+	return u.Unpacking.Scan(&Live{Space: u.space}, span, u, func(key, value []byte) bool {
 		return visit(key, bytes.TrimPrefix(value, []byte(unpackedMark)))
 	})
 }

@@ -54,7 +54,7 @@ type Lookup struct {
 // LookupSteps is how many follow a WantEntry that has found nothing.
 const LookupSteps = segments.HintSteps
 
-// Begin keeps the key.
+// Begin is for the zero value, and keeps the key.
 func (l *Lookup) Begin(s *Space, key []byte) { l.space, l.key, l.hot = s, key, s.WantBucket(key) }
 
 // WantEntry returns the form that the table of hot values seems to have.
@@ -76,28 +76,33 @@ func (l *Lookup) WantBeneath() {
 func (l *Lookup) Step(step int) { l.saved.Step(step) }
 
 // Get returns a key's value, or nil.
-func (u *Unpacking) Get(s *Space, key []byte, by Unpacker) ([]byte, error) {
+func (u *Unpacking) Get(from *Live, key []byte, by Unpacker) ([]byte, error) {
 	var l Lookup
-	l.Begin(s, key)
-	return u.Finish(&l, by)
+	l.Begin(from.Space, key)
+	return u.Finish(from, &l, by)
 }
 
-// Finish is Get for a lookup that has begun.
-func (u *Unpacking) Finish(l *Lookup, by Unpacker) ([]byte, error) {
+// Finish is Get for a lookup of that space that has begun.
+func (u *Unpacking) Finish(from *Live, l *Lookup, by Unpacker) ([]byte, error) {
 	s := l.space
-	key, _ := s.hotKey(l.key)
-	if held, form := s.appendBest(u.stored[:0], key, l.hot); held != nil {
+	key, _ := s.hotKey(l.key) // No entry is of a section that has no era.
+	prompt := from.prompt
+	switch held, form := l.hot.AppendBest(u.stored[:0], key); {
+	case form == hot.None:
+	case !s.mayUseHit(l.key):
+		prompt = nil
+	case form == hot.Unpacked:
 		u.stored = held
-		if form == hot.Unpacked {
-			return held, nil
-		}
+		return held, nil
+	default:
+		u.stored = held
 		return u.unpackHit(s, key, l.hot, held, by), nil
 	}
 	since := s.revision()
 	stored, decided := s.getUnsaved(committed, l.key)
 	if !decided {
 		var err error
-		stored, err = s.saved.Get(l.key, u.stored[:0])
+		stored, err = s.saved.Fetch(l.key, u.stored[:0], &l.saved, prompt)
 		if stored == nil {
 			return nil, err
 		}
@@ -140,11 +145,11 @@ type Span struct {
 }
 
 // Scan visits keys as they are at one moment, until visit returns false. It must copy what it keeps.
-func (u *Unpacking) Scan(s *Space, span Span, by Unpacker, visit func(key, value []byte) bool) error {
+func (u *Unpacking) Scan(from *Live, span Span, by Unpacker, visit func(key, value []byte) bool) error {
 	if bytes.Compare(span.Start, span.End) >= 0 {
 		return nil
 	}
-	view, saved, err := s.pinRange(committed, span.Start, span.End)
+	view, saved, err := from.pinRange(committed, span.Start, span.End, from.prompt)
 	if err != nil {
 		return err
 	}
@@ -213,11 +218,15 @@ func (c *unpackingScan) visitRun() bool {
 func (c *unpackingScan) valueOf(found *scanned) (value []byte, err error) {
 	s, at := c.view.space, c.view.revision
 	key, _ := s.hotKey(found.key)
-	if held, form := s.appendBest(c.stored[:0], key, found.hint); held != nil && s.unchanged(found.key, at) {
+	switch held, form := found.hint.AppendBest(c.stored[:0], key); {
+	case form == hot.None || !s.unchanged(found.key, at):
+	case !s.mayUseHit(found.key):
+		c.saved.AllowWaits()
+	case form == hot.Unpacked || c.offered == segments.ScannedValues:
 		c.stored = held
-		if form == hot.Unpacked || c.offered == segments.ScannedValues {
-			return held, nil
-		}
+		return held, nil
+	default:
+		c.stored = held
 		c.offered++
 		return c.unpackHit(s, key, found.hint, held, c.by), nil
 	}

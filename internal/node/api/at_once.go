@@ -4,6 +4,7 @@ import (
 	"sync"
 
 	"tidewell.dev/homeport/internal/core/frontdoor/quota"
+	"tidewell.dev/homeport/internal/core/shard/reads"
 	"tidewell.dev/homeport/internal/limits"
 	"tidewell.dev/homeport/internal/machine"
 	"tidewell.dev/homeport/internal/node/api/gate"
@@ -21,7 +22,7 @@ import (
 //   - once a read has turned out slow or bulky;
 //   - once the turn has had its time, if the stream's next messages have waited for too long (exchange.nextTurn).
 //
-// A read that is refused, that may wait for the disk, or that the replica here cannot answer yet, is also admitted.
+// A read that is refused, that needs the disk, or that the replica here cannot answer yet, is also admitted.
 // So no refusal is made here.
 
 // Reader is a Backend with replicas of its own.
@@ -71,9 +72,9 @@ func (s *Server) endAtOnce(turn *gate.Turn) {
 	turn.StopReading()
 }
 
-// mayTry reports whether a request is brief, needs no disk, and would be admitted if there were memory for it.
-func (s *Server) mayTry(caller *pb.Credential, request *pb.Request, wary bool) bool {
-	return isBrief(request) && !s.isTraced(request) && s.permit(caller, request) == nil && validate.Request(request) == nil && !s.mayAwaitDisk(request, wary)
+// mayTry reports whether a request is brief, and would be admitted if there were memory for it.
+func (s *Server) mayTry(caller *pb.Credential, request *pb.Request) bool {
+	return isBrief(request) && !s.isTraced(request) && s.permit(caller, request) == nil && validate.Request(request) == nil
 }
 
 // attempt is one caller's reads of one message, as they are tried. It is pooled and not each stream's, so that it stays
@@ -94,7 +95,6 @@ type trying struct {
 	stream  *exchange
 	caller  *pb.Credential
 	recheck bool // as in a batch
-	wary    bool // reads are waiting for the disk, or a turn of the stream was slow lately
 
 	arrived, now machine.Instant
 	bytesLeft    int
@@ -104,6 +104,7 @@ type trying struct {
 	// The requests that are left for admission. Those that wait have been tried.
 	waiting, untried [][]byte
 	hog              hog
+	needsDisk        bool // one of them does
 }
 
 // hog is a quota account whose read has turned out slow or bulky, if found is set.
@@ -125,8 +126,10 @@ func (e *exchange) readAtOnce(group callerGroup, arrived machine.Instant) *batch
 	a := attempts.Get().(*attempt)
 	defer attempts.Put(a)
 	a.trying = trying{stream: e, caller: group.caller, recheck: e.rechecks(group.caller), arrived: arrived}
-	a.rest, a.wary = group.encoded, arrived < e.slowUntil || e.server.readsDisk()
-	a.readForATurn()
+	a.rest = group.encoded
+	if arrived >= e.slowUntil || e.server.readsPromptly() {
+		a.readForATurn()
+	}
 	for a.hasMore() && a.usedUp && !a.hog.found && e.nextTurn() {
 		e.payFor(group.caller)
 		a.readForATurn()
@@ -152,7 +155,7 @@ func (a *attempt) readForATurn() {
 		if a.taken == len(a.requests) {
 			a.decodeRun()
 		}
-		s.reader.Read(a.requests[a.taken:], a.take)
+		s.tryReads(a.requests[a.taken:], a.take)
 		a.counts.flush(a.now.Sub(a.arrived))
 	}
 }
@@ -183,7 +186,7 @@ func (a *attempt) mayTry(request *pb.Request) bool {
 	if request == nil || request.Bearer != "" && a.stream.shared() == nil {
 		return false
 	}
-	return a.stream.server.mayTry(a.caller, request, a.wary)
+	return a.stream.server.mayTry(a.caller, request)
 }
 
 // takeResponse deals with that of the run's next request, and reports whether to go on.
@@ -194,6 +197,8 @@ func (a *attempt) takeResponse(response *pb.Response) bool {
 	switch {
 	case response == nil:
 		a.waiting = append(a.waiting, encoded)
+	case response == reads.AwaitsDisk:
+		a.untried, a.needsDisk = append(a.untried, encoded), true
 	case a.recheck && s.keyring.Recheck(a.caller) != nil:
 		a.untried = append(a.untried, encoded)
 	default:
@@ -267,5 +272,6 @@ func (a *attempt) admitOthers() *batch {
 	}
 	b := e.newBatch(a.caller, passes)
 	b.hog = a.hog
+	b.needsDisk = a.needsDisk
 	return b
 }

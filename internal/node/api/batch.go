@@ -41,6 +41,8 @@ type batch struct {
 	served func()
 	// hog is known from the reads of the same message that were answered at once.
 	hog hog
+	// needsDisk says that one of its reads does, and would hold up its stream.
+	needsDisk bool
 }
 
 // answer is a response on its way to the caller. It lasts only until deliver returns.

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"tidewell.dev/homeport/internal/core/shard/reads"
 	"tidewell.dev/homeport/internal/node/api/validate"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
@@ -18,7 +19,7 @@ type loneAttempt struct {
 
 // callAtOnce tries a lone request if that is a brief read. A bulky answer is left for its quota account to pay for.
 func (s *Server) callAtOnce(l *lone, deliver func(*pb.Response)) (a loneAttempt) {
-	if s.reader == nil || l.request == nil || !s.mayTry(l.caller, l.request, s.readsDisk()) || !s.beginAtOnce(l.turn) {
+	if s.reader == nil || l.request == nil || !s.mayTry(l.caller, l.request) || !s.beginAtOnce(l.turn) {
 		return a
 	}
 	began, size := l.arrived.Add(l.turn.Waited()), 0
@@ -35,8 +36,11 @@ func (s *Server) callAtOnce(l *lone, deliver func(*pb.Response)) (a loneAttempt)
 		deliver(response)
 		a.delivered = true
 	}
-	s.reader.Read([]*pb.Request{l.request}, func(response *pb.Response) bool {
+	s.tryReads([]*pb.Request{l.request}, func(response *pb.Response) bool {
 		s.endAtOnce(l.turn)
+		if response == reads.AwaitsDisk {
+			return false
+		}
 		size = response.SizeVT()
 		a.tried = true
 		switch {

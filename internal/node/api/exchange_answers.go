@@ -180,7 +180,7 @@ func (e *exchange) mayKeepWaiting(behind bool) bool {
 // start gives a batch what is left of the stream's turn.
 func (e *exchange) start(b *batch) {
 	e.payFor(b.caller)
-	if e.turnBegan >= e.slowUntil && e.server.now().Sub(e.turnBegan) < turnTime {
+	if !b.needsDisk && e.turnBegan >= e.slowUntil && e.server.now().Sub(e.turnBegan) < turnTime {
 		b.submit(e.turn)
 	} else {
 		b.submit(nil)

@@ -7,10 +7,11 @@ import (
 
 // Prefetcher is a Backend with a disk, which it can ask for the records of many reads at once.
 type Prefetcher interface {
-	// ReadsDisk reports whether that is worth doing. NewPrefetch returns nil while it is not.
-	ReadsDisk() bool
-	// InMemory reports whether a read will probably not need the disk.
-	InMemory(*pb.Request) bool
+	// ReadPromptly is Reader.Read, but gives take reads.AwaitsDisk for a read that needs the disk. It waits for that
+	// all the same unless ReadsPromptly.
+	ReadPromptly(requests []*pb.Request, take func(*pb.Response) (more bool))
+	ReadsPromptly() bool
+	// NewPrefetch returns nil while few reads need the disk.
 	NewPrefetch() *storage.Prefetch
 	PrefetchRead(*storage.Prefetch, *pb.Request)
 }
@@ -32,11 +33,16 @@ type diskWait struct {
 	bytes   int64
 }
 
-func (s *Server) readsDisk() bool { return s.prefetcher != nil && s.prefetcher.ReadsDisk() }
+// readsPromptly reports whether a read that is tried at once is sure not to wait for the disk.
+func (s *Server) readsPromptly() bool { return s.prefetcher != nil && s.prefetcher.ReadsPromptly() }
 
-// mayAwaitDisk reports whether a read should be left to a task. Only one that is wary is looked into.
-func (s *Server) mayAwaitDisk(request *pb.Request, wary bool) bool {
-	return wary && (s.prefetcher == nil || !s.prefetcher.InMemory(request))
+// tryReads is Reader.Read for those that are tried at once.
+func (s *Server) tryReads(requests []*pb.Request, take func(*pb.Response) (more bool)) {
+	if s.prefetcher != nil {
+		s.prefetcher.ReadPromptly(requests, take)
+	} else {
+		s.reader.Read(requests, take)
+	}
 }
 
 // prefetch asks the disk for what the task's next reads will need. It reports whether they must wait for awaitDisk.

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"tidewell.dev/homeport/internal/core/shard/reads"
 	"tidewell.dev/homeport/internal/core/storage"
 	"tidewell.dev/homeport/internal/core/storage/engine"
 	"tidewell.dev/homeport/internal/core/storage/segments"
@@ -24,6 +25,7 @@ type slowDisk struct {
 }
 
 func (d *slowDisk) Gatherer() vfs.Gatherer { return d }
+func (*slowDisk) Able() bool               { return true }
 func (*slowDisk) Missing() bool            { return true }
 func (*slowDisk) ReadCached(*vfs.Read)     {}
 
@@ -40,9 +42,19 @@ type prefetching struct {
 
 var prefetchedKey = []byte("\x00\x00srk")
 
-func (prefetching) ReadsDisk() bool { return true }
+func (prefetching) ReadsPromptly() bool { return true }
 
-func (prefetching) InMemory(request *pb.Request) bool { return request.GetGet().GetKey() == "hot" }
+func (b prefetching) ReadPromptly(requests []*pb.Request, take func(*pb.Response) bool) {
+	for _, request := range requests {
+		response := reads.AwaitsDisk
+		if request.GetGet().GetKey() == "hot" {
+			response = record([]byte("1"))
+		}
+		if !take(response) {
+			return
+		}
+	}
+}
 
 func (b prefetching) NewPrefetch() *storage.Prefetch { return b.space.Store().NewPrefetch() }
 

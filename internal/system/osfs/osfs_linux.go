@@ -42,6 +42,10 @@ func (f File) Prefetch(offset, length int64) error {
 // Evict implements vfs.Evicter.
 func (f File) Evict() { _ = unix.Fadvise(int(f.Fd()), 0, 0, unix.FADV_DONTNEED) }
 
-func adviseRandomReads(file *os.File) { _ = unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_RANDOM) }
+// adviseRandomReads also spares each read the upkeep of the file's time of access, which only its owner may do.
+func adviseRandomReads(file *os.File) {
+	_ = unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_RANDOM)
+	_, _ = unix.FcntlInt(file.Fd(), unix.F_SETFL, unix.O_NOATIME)
+}
 
 func blockBytes(disk *unix.Statfs_t) uint64 { return uint64(disk.Frsize) }

@@ -24,12 +24,16 @@ const (
 
 // gatherer implements vfs.Gatherer.
 type gatherer struct {
+	// unable says that this file system or this kernel cannot promise not to block.
+	unable  atomic.Bool
 	score   atomic.Int32
 	waiting atomic.Int32 // reads
 	queue   queue
 }
 
 func (fs *fileSystem) Gatherer() vfs.Gatherer { return &fs.gatherer }
+
+func (g *gatherer) Able() bool { return !g.unable.Load() }
 
 func (g *gatherer) Missing() bool { return g.score.Load() >= missingScore }
 

@@ -35,10 +35,8 @@ type fileSystem struct {
 	osfs.FS
 	// spareFiles is how many more may be opened for random reads.
 	spareFiles atomic.Int64
-	// unable says that this file system or this kernel cannot promise not to block.
-	unable   atomic.Bool
-	gatherer gatherer
-	warmer   warmer
+	gatherer   gatherer
+	warmer     warmer
 }
 
 func (fs *fileSystem) OpenForRandomReads(name string) (vfs.File, error) {
@@ -68,7 +66,7 @@ func (f *file) ReadAt(p []byte, offset int64) (int, error) {
 	if f.readCached(p, offset) {
 		return len(p), nil
 	}
-	if len(p) > 0 && len(p) <= mostBytes && !f.fs.unable.Load() {
+	if len(p) > 0 && len(p) <= mostBytes && !f.fs.gatherer.unable.Load() {
 		if n, _ := osfs.ReadFromDisk(f.fd, p, offset); n == len(p) { // Otherwise the usual call says what is wrong.
 			return n, nil
 		}
@@ -78,12 +76,12 @@ func (f *file) ReadAt(p []byte, offset int64) (int, error) {
 
 // readCached reports whether the kernel's cache had all the bytes. If not, the kernel has begun to read them.
 func (f *file) readCached(p []byte, offset int64) bool {
-	if len(p) == 0 || len(p) > mostBytes || f.fs.unable.Load() {
+	if len(p) == 0 || len(p) > mostBytes || f.fs.gatherer.unable.Load() {
 		return false
 	}
 	n, errno := readCached(f.fd, p, offset)
 	if errno == syscall.EOPNOTSUPP || errno == syscall.ENOSYS {
-		f.fs.unable.Store(true)
+		f.fs.gatherer.unable.Store(true)
 		return false
 	}
 	hit := errno == 0 && n == len(p)

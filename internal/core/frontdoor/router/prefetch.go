@@ -13,12 +13,6 @@ func (r *Router) PrefetchRead(p *storage.Prefetch, request *pb.Request) {
 	}
 }
 
-// InMemory reports whether a read will probably need no disk of this node. Safe from any goroutine.
-func (r *Router) InMemory(request *pb.Request) bool {
-	s := r.local.shards[r.local.shardOf(request.Tenant())].Load()
-	return s == nil || s.InMemory(request)
-}
-
 // prefetch waits for the disk once for a run of reads. It runs off the loop.
 func (q *readQueue) prefetch(run []reading) {
 	p := q.newPrefetch()

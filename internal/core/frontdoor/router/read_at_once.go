@@ -14,10 +14,20 @@ import (
 // response to each, which lasts only until that returns. That is nil for a read that no replica here can answer by
 // itself just now, and which is then for Post. It keeps no request, never touches the loop, and is safe from any goroutine.
 func (r *Router) Read(requests []*pb.Request, take func(*pb.Response) (more bool)) {
+	r.readDirectly(requests, take, false)
+}
+
+// ReadPromptly is Read, but gives take reads.AwaitsDisk for a read that needs the disk, if the store can tell.
+func (r *Router) ReadPromptly(requests []*pb.Request, take func(*pb.Response) (more bool)) {
+	r.readDirectly(requests, take, r.host.ReadsPromptly())
+}
+
+func (r *Router) readDirectly(requests []*pb.Request, take func(*pb.Response) bool, promptly bool) {
 	if len(requests) == 0 {
 		return
 	}
 	d := directRead{fence: &r.fence, now: r.m.Now(), unconfirmed: true, reader: readers.Get().(*reads.Reader)}
+	d.promptly = promptly
 	defer readers.Put(d.reader)
 	for run := range slices.Chunk(requests, reads.RunLength) {
 		for _, request := range run {
@@ -33,9 +43,10 @@ var readers = sync.Pool{New: func() any { return reads.NewReader() }}
 
 // directRead is one call of Read. All its requests had arrived by now.
 type directRead struct {
-	fence  *fence
-	now    machine.Instant
-	reader *reads.Reader
+	fence    *fence
+	now      machine.Instant
+	reader   *reads.Reader
+	promptly bool
 
 	judged      cache.Terms // nearly always those of every shard
 	unconfirmed bool        // under those
@@ -75,7 +86,10 @@ func (d *directRead) read(place int, request *pb.Request) *pb.Response {
 		d.judged, d.unconfirmed = terms, !d.fence.lease.Holds(standing.Term) || !d.fence.covers(terms, standing)
 	}
 	granted := d.fence.lease.Grant(s.ID, s.History()).Leased(d.now)
-	response, answer := d.reader.ReadExpected(place, request)
+	response, answer := d.reader.ReadExpected(place, request, d.promptly)
+	if answer == reads.Deferred {
+		return reads.AwaitsDisk
+	}
 	if answer != reads.Final || deniesTenant(response) || deniesCaller(response) {
 		return nil
 	}

@@ -64,5 +64,5 @@ func (j *applyJob) prefetch(p *storage.Prefetch) {
 // NewPrefetch is the store's. Safe from any goroutine.
 func (h *Host) NewPrefetch() *storage.Prefetch { return h.store.NewPrefetch() }
 
-// ReadsDisk reports whether reads are waiting for the disk. Safe from any goroutine.
-func (h *Host) ReadsDisk() bool { return h.store.Engine().ReadsDisk() }
+// ReadsPromptly reports whether the store can tell that a read would wait for the disk. Safe from any goroutine.
+func (h *Host) ReadsPromptly() bool { return h.store.ReadsPromptly() }

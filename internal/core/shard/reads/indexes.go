@@ -23,6 +23,10 @@ func (r *Reading) pageOfIndex(q *pb.ListRequest, from storage.Reader, moment str
 		r.answer = Unfit
 		return nil, r.shard.NotCaughtUp()
 	}
+	if r.live.IsPrompt() && r.live.Store().Engine().ReadsDisk() {
+		r.Check(storage.ErrWouldWait)
+		return nil, r.shard.NotCaughtUp()
+	}
 	source := r.Apart()
 	source.From = from
 	defer func() { r.Check(source.Err) }()

@@ -94,9 +94,9 @@ func (a *upcoming) step(step int) {
 func (reader *Reader) Replica(place int) *Replica { return reader.run[place].replica }
 
 // ReadExpected makes the read at some place in the run. Its response lasts only until the reader's next.
-func (reader *Reader) ReadExpected(place int, request *pb.Request) (*pb.Response, Answer) {
+func (reader *Reader) ReadExpected(place int, request *pb.Request, promptly bool) (*pb.Response, Answer) {
 	a := &reader.run[place]
-	reader.r.ahead = a
+	reader.r.ahead, reader.r.promptly = a, promptly
 	return a.replica.readWith(&reader.r, request)
 }
 

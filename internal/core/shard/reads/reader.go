@@ -1,6 +1,8 @@
 package reads
 
 import (
+	"errors"
+
 	"tidewell.dev/homeport/internal/core/shard/apply"
 	"tidewell.dev/homeport/internal/core/shard/cache"
 	"tidewell.dev/homeport/internal/core/shard/keyspace"
@@ -33,7 +35,12 @@ const (
 	Damaged
 	// Unfit is a refusal; another replica, or this one later, may do better.
 	Unfit
+	// Deferred has no response: the read was to be prompt, and needs the disk.
+	Deferred
 )
+
+// AwaitsDisk stands in for the response to a read that is Deferred. It must not be changed.
+var AwaitsDisk = &pb.Response{}
 
 // Replica is the part of a replica that answers reads. Its methods are safe from any goroutine, unless they say otherwise.
 type Replica struct {
@@ -73,6 +80,8 @@ func (s *Replica) readWith(r *Reading, request *pb.Request) (response *pb.Respon
 	switch {
 	case r.end():
 		return response, answer
+	case errors.Is(r.Err, storage.ErrWouldWait):
+		return nil, Deferred
 	case apply.IsDamage(r.Err):
 		return r.errDamaged().Response(), Damaged
 	}
@@ -124,6 +133,9 @@ type Reading struct {
 	remote bool
 	// ahead is what a Reader has prepared for this read, or nil.
 	ahead *upcoming
+	// live is the store. promptly says that the read must not wait for the disk.
+	live     storage.Live
+	promptly bool
 
 	// What the next read overwrites.
 	key, documents []byte
@@ -156,16 +168,20 @@ func (r *Reading) begin(s *Replica) bool {
 	r.beginRead()
 	r.Source = rules.Source{}
 	r.Keys, r.Dictionaries = v.Keys, v.Dictionaries
-	r.From, r.Level = s.Group.Store(), s.Level()
+	r.live.Open(s.Group.Store(), r.promptly)
+	r.From, r.Level = &r.live, s.Level()
 	return v.Ready
 }
 
 // end reports whether the store has answered without error.
 func (r *Reading) end() bool {
-	if r.Err != nil && !apply.IsDamage(r.Err) { // repair reports damage, and only once
+	if r.Err == nil {
+		return true
+	}
+	if !apply.IsDamage(r.Err) && !errors.Is(r.Err, storage.ErrWouldWait) { // repair reports damage, and only once
 		r.shard.M.Log().Error("a read failed", "shard", r.shard.ID, "error", r.Err)
 	}
-	return r.Err == nil
+	return false
 }
 
 // A response's documents share buffers, each twice as large as the last, up to sharedDocumentBytes. A buffer

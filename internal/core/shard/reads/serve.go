@@ -281,12 +281,11 @@ func (r *Reading) token(tenant string, shown *keyspace.Row) string {
 
 // atOneMoment has a read see the store stand still.
 func (r *Reading) atOneMoment(read func()) {
-	store := r.shard.Group.Store()
-	snapshot := store.Snapshot()
+	snapshot := r.live.Snapshot()
 	defer snapshot.Close()
 	r.From = snapshot
 	read()
-	r.From = store
+	r.From = &r.live
 }
 
 func (r *Reading) StoredRow(tenant string) *keyspace.Row {

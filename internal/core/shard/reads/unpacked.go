@@ -12,7 +12,7 @@ import (
 
 // borrow returns one of a tenant's records, or nil, in memory that the next call overwrites.
 func (r *Reading) borrow(tenant string, key []byte) []byte {
-	space, live := r.From.(*storage.Space)
+	space, live := r.From.(*storage.Live)
 	if !live {
 		return r.Get(key)
 	}
@@ -26,7 +26,7 @@ func (r *Reading) borrow(tenant string, key []byte) []byte {
 func (r *Reading) borrowAsked(q *pb.GetRequest) (key, stored []byte) {
 	if a := r.ahead; a != nil && a.get == q && a.bank == r.Bank {
 		r.unpacksFor = q.Tenant
-		stored, err := r.unpacking.Finish(&a.record, r)
+		stored, err := r.unpacking.Finish(&r.live, &a.record, r)
 		r.Check(err)
 		return a.key, stored
 	}
@@ -36,7 +36,7 @@ func (r *Reading) borrowAsked(q *pb.GetRequest) (key, stored []byte) {
 
 // scanRecords visits some of a tenant's records, as they are at one moment.
 func (r *Reading) scanRecords(from storage.Reader, tenant string, span storage.Span, visit func(key, stored []byte) bool) {
-	switch space, live := from.(*storage.Space); {
+	switch space, live := from.(*storage.Live); {
 	case live:
 		r.unpacksFor = tenant
 		r.Check(r.unpacking.Scan(space, span, r, visit))
@@ -61,10 +61,4 @@ func (r *Reading) Unpack(to, stored []byte, mostBytes int) []byte {
 		return nil
 	}
 	return unpacked
-}
-
-// InMemory reports whether a read is a get of a record that is hot, or was written lately.
-func (s *Replica) InMemory(request *pb.Request) bool {
-	get := request.GetGet()
-	return get != nil && s.Group.Store().InMemory(s.shownBank().Record(get.Tenant, get.Key))
 }

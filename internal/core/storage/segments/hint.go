@@ -9,9 +9,10 @@ import (
 // Hint is a search of the index that is on its way. Each step asks the processor for what the next will need, and does
 // not wait. It reads only memory, and so needs no view. The zero value asks for nothing.
 type Hint struct {
-	page   *page
-	hash   keyHash
-	blocks [2]blockHint
+	version *version
+	page    *page
+	hash    keyHash
+	blocks  [2]blockHint
 }
 
 // blockHint is for a block that is in memory and has a guide.
@@ -27,7 +28,7 @@ const HintSteps = 5
 // Hint begins one. It does not block.
 func (s *Space) Hint(key []byte) Hint {
 	v := s.current.Load()
-	h := Hint{page: &v.pages[v.pageOf(key)], hash: s.store.hash(key)}
+	h := Hint{version: v, page: &v.pages[v.pageOf(key)], hash: s.store.hash(key)}
 	cpucache.Want(h.page, int(unsafe.Sizeof(page{})))
 	return h
 }

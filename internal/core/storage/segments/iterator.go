@@ -66,8 +66,8 @@ func (it *Iterator) open(page int) bool {
 }
 
 func (it *Iterator) load(h *handle, buffer *[]byte) (b block) {
-	if it.err == nil && it.opened <= cachedPages {
-		b, it.err = it.version.fetch(h)
+	if prompt := it.values.prompt; it.err == nil && (it.opened <= cachedPages || prompt != nil) {
+		b, it.err = it.version.fetch(h, prompt)
 	} else if it.err == nil {
 		b, it.err = it.version.peek(h, buffer)
 	}

@@ -19,7 +19,7 @@ func TestEveryPageHasTheMarkUntilItIsCleared(t *testing.T) {
 			t.Fatalf("that a space of %d pages is marked is not %v", len(v.pages), marked)
 		}
 		for i, p := range v.pages {
-			if base, _ := v.fetch(p.base); base.marked() != marked {
+			if base, _ := v.fetch(p.base, nil); base.marked() != marked {
 				t.Fatalf("that page %d is marked is not %v", i, marked)
 			}
 		}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math/bits"
 	"slices"
 
 	"tidewell.dev/homeport/internal/core/storage/engine"
@@ -155,7 +156,11 @@ const (
 
 // windows read ahead for whoever goes through keys in order. Neighbouring keys' values may lie in many
 // segments, but within each they are in the order of their keys.
-type windows [64]window
+type windows struct {
+	all    [64]window
+	used   uint64 // a bit for each
+	prompt *Prompt
+}
 
 type window struct {
 	segment uint64
@@ -166,14 +171,15 @@ type window struct {
 // read returns a key's value, which lasts until the next read. After any failure it reads the value
 // by itself, since a bad sector beside it must not cost it.
 func (ws *windows) read(v *version, key []byte, at location, backward bool) ([]byte, error) {
-	value := ws.of(at).reach(v, at, backward)
+	ws.used |= 1 << (at.segment % uint64(len(ws.all)))
+	value := ws.of(at).reach(v, at, backward, ws.prompt)
 	if value != nil && at.holds(value) {
 		return value, nil
 	}
-	return v.read(key, at, nil)
+	return ws.prompt.read(v, key, at, nil)
 }
 
-func (ws *windows) of(at location) *window { return &ws[at.segment%uint64(len(ws))] }
+func (ws *windows) of(at location) *window { return &ws.all[at.segment%uint64(len(ws.all))] }
 
 // cover reports whether what lies at a location has been read already.
 func (ws *windows) cover(at location) bool { return ws.of(at).covers(at) }
@@ -183,7 +189,7 @@ func (w *window) covers(at location) bool {
 }
 
 // reach moves the window over a location if need be, and returns the bytes there unchecked, or nil.
-func (w *window) reach(v *version, at location, backward bool) []byte {
+func (w *window) reach(v *version, at location, backward bool, prompt *Prompt) []byte {
 	into := int(at.offset) - w.offset
 	same := w.segment == at.segment
 	length := int(at.size)
@@ -205,8 +211,7 @@ func (w *window) reach(v *version, at location, backward bool) []byte {
 		end = max(end, min(start+size, int(seg.size)))
 	}
 	*w = window{offset: start, data: slices.Grow(w.data[:0], end-start)[:end-start]}
-	n, _ := seg.file.ReadAt(w.data, int64(start))
-	if n < len(w.data) {
+	if !prompt.readAt(v, seg.file, w.data, int64(start)) {
 		return nil
 	}
 	w.segment = at.segment
@@ -215,9 +220,12 @@ func (w *window) reach(v *version, at location, backward bool) []byte {
 
 // reset readies the windows for another space.
 func (ws *windows) reset() {
-	for i := range ws {
-		if ws[i].segment = 0; cap(ws[i].data) > keptWindowBytes {
-			ws[i].data = nil
+	for ; ws.used != 0; ws.used &= ws.used - 1 {
+		w := &ws.all[bits.TrailingZeros64(ws.used)]
+		w.segment = 0
+		if cap(w.data) > keptWindowBytes {
+			w.data = nil
 		}
 	}
+	ws.prompt = nil
 }

@@ -132,7 +132,7 @@ func (s *subject) audit() {
 		for i, h := range []*handle{p.base, p.delta} {
 			if h != nil {
 				live[h.at.segment] += int64(h.at.size)
-				blocks[i], _ = v.fetch(h)
+				blocks[i], _ = v.fetch(h, nil)
 			}
 		}
 		var keys overlay

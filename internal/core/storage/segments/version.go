@@ -73,7 +73,7 @@ func (v *version) span(page int) engine.Range {
 }
 
 // fetch returns a block for a reader, and keeps it in the cache. The handle may be nil.
-func (v *version) fetch(h *handle) (block, error) {
+func (v *version) fetch(h *handle, prompt *Prompt) (block, error) {
 	if h == nil {
 		return nil, nil
 	}
@@ -81,7 +81,7 @@ func (v *version) fetch(h *handle) (block, error) {
 		h.touch()
 		return b, nil
 	}
-	b, err := v.read(nil, h.at, nil)
+	b, err := prompt.read(v, nil, h.at, nil)
 	if err == nil {
 		v.space.store.cache.admit(h, b)
 	}
@@ -101,9 +101,13 @@ func (v *version) peek(h *handle, buffer *[]byte) (b block, err error) {
 
 // find returns what the index has for a key, which is nothing if the key is missing.
 func (v *version) find(key []byte) (payload, error) {
-	p := &v.pages[v.pageOf(key)]
+	return v.findIn(&v.pages[v.pageOf(key)], key, nil)
+}
+
+// findIn takes the key's page, as does getIn.
+func (v *version) findIn(p *page, key []byte, prompt *Prompt) (payload, error) {
 	for _, h := range [...]*handle{p.delta, p.base} {
-		b, err := v.fetch(h)
+		b, err := v.fetch(h, prompt)
 		if err != nil {
 			return nil, err
 		}
@@ -117,7 +121,11 @@ func (v *version) find(key []byte) (payload, error) {
 
 // Get implements Reader.
 func (v *version) Get(key, to []byte) ([]byte, error) {
-	p, err := v.find(key)
+	return v.getIn(&v.pages[v.pageOf(key)], key, to, nil)
+}
+
+func (v *version) getIn(in *page, key, to []byte, prompt *Prompt) ([]byte, error) {
+	p, err := v.findIn(in, key, prompt)
 	switch {
 	case p.deleted():
 		return nil, err
@@ -126,7 +134,7 @@ func (v *version) Get(key, to []byte) ([]byte, error) {
 	}
 	at := p.location()
 	to = slices.Grow(to, int(at.size))
-	value, err := v.read(key, at, to[len(to):])
+	value, err := prompt.read(v, key, at, to[len(to):])
 	if err != nil {
 		return nil, err
 	}
