@@ -43,10 +43,10 @@ func (r *Room) Decode(encoded []byte) *pb.Request {
 
 // These are the first bytes of the fields of a usual get: a field's number, above its wire type.
 const (
-	idTag      = 1<<3 | 0
+	idTag      = 1 << 3
 	getTag     = 3<<3 | 2
 	expiryTag  = 11<<3 | 1
-	timeoutTag = 13<<3 | 0
+	timeoutTag = 13 << 3
 
 	tenantTag = 1<<3 | 2
 	keyTag    = 2<<3 | 2
