@@ -80,7 +80,6 @@ type call struct {
 	cluster   *cluster
 	done      func(Result)
 	encoded   []byte
-	small     [192]byte   // has room for encoded, if the request is a usual read
 	poll      *pb.Request // the request, if it waits for a log's next entry
 	token     string
 	labels    labels
@@ -121,8 +120,11 @@ type call struct {
 	heldTicks int     // in the latest attempt
 	stalls    int     // attempts that were taken back for that
 	stalledIn *region // where the last of them was
+
+	small [192]byte // has room for encoded, if the request is a usual read
 }
 
+// spareCalls are all zero.
 var spareCalls = sync.Pool{New: func() any { return new(call) }}
 
 // Send starts a call and returns at once. It needs no goroutine or timer of its own, so a process
@@ -133,20 +135,20 @@ func (c *Client) Send(spec Call) {
 		request = request.CloneVT()
 		*keyOf(request) = new(c.newKey())
 	}
-	now, timeout := time.Now(), cmp.Or(spec.Timeout, limits.SendTimeout)
+	now, timeout := programStart.Add(clock()), cmp.Or(spec.Timeout, limits.SendTimeout)
 	if spec.Request.TimeoutMs != 0 {
 		timeout = min(timeout, time.Duration(spec.Request.TimeoutMs)*time.Millisecond)
 	}
 	name := cmp.Or(c.pin, spec.Prefer, knownOnlyIn(request), c.config.Local)
 	k := spareCalls.Get().(*call)
-	*k = call{
-		cluster: c.cluster, done: spec.Done, tenant: request.Tenant(), traits: traitsOf(request), once: spec.Once,
-		both: request.GetCommit().GetBoth(), hasToken: request.Token() != "", token: spec.Token, gone: spec.Gone,
-		lapsed: spec.Lapsed, checked: spec.via != 0,
-		isGet: request.GetGet() != nil, borrows: spec.Borrows && !request.Writes(),
-		started: now, deadline: now.Add(timeout), region: c.region(cmp.Or(spec.via, name)),
-		holder: request.Moment().Holder, labels: labels{id: spec.RequestID, traceparent: spec.Traceparent},
-	}
+	k.cluster, k.region = c.cluster, c.region(cmp.Or(spec.via, name))
+	k.done, k.gone, k.lapsed = spec.Done, spec.Gone, spec.Lapsed
+	k.token, k.labels = spec.Token, labels{id: spec.RequestID, traceparent: spec.Traceparent}
+	k.once, k.checked = spec.Once, spec.via != 0
+	k.tenant, k.traits, k.holder = request.Tenant(), traitsOf(request), request.Moment().Holder
+	k.both, k.hasToken = request.GetCommit().GetBoth(), request.Token() != ""
+	k.isGet, k.borrows = request.GetGet() != nil, spec.Borrows && !k.traits.writes
+	k.started, k.deadline = now, now.Add(timeout)
 	k.expiry = k.deadline
 	if !spec.Expiry.IsZero() && spec.Expiry.Before(k.deadline) {
 		k.expiry = spec.Expiry

@@ -7,7 +7,9 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+	"unsafe"
 
+	"tidewell.dev/homeport/internal/system/cpucache"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
@@ -25,24 +27,27 @@ type node struct {
 	alarm   *time.Timer   // the queue may be due
 
 	// For choosing a node without a lock.
-	owed      atomic.Int32 // calls that are queued or sent
-	speed     speed
-	slowTicks atomic.Int64 // for which speed has been swampedSpeed or worse
-	askedGaps struct{ reads, writes atomic.Int64 }
-	behind    atomic.Pointer[[]uint32] // the shards that it last said it is behind in, or nil
-	busyUntil atomic.Int64             // by clock; shortly after it last said that writes keep it busy
-	boarding  atomic.Bool              // a batch is waiting to leave
-	reads     timetable                // also for the other replicas of its shards, if it has the lowest address of them
-	quiet     atomic.Int32             // ticks since it was heard, while it owed something
-	broke     atomic.Pointer[pb.Error] // why there is no connection, until there is one again
-	noNodes   atomic.Bool              // it last said that it is cut off
-	greeted   atomic.Bool              // there has been a connection
+	speed                  speed
+	copesUntil, shedsUntil atomic.Int64 // by clock; shortly after it last served a read, and last refused one as overloaded
+	slowTicks              atomic.Int64 // for which speed has been swampedSpeed or worse
+	askedGaps              struct{ reads, writes atomic.Int64 }
+	behind                 atomic.Pointer[[]uint32] // the shards that it last said it is behind in, or nil
+	busyUntil              atomic.Int64             // by clock; shortly after it last said that writes keep it busy
+	boarding               atomic.Bool              // a batch is waiting to leave
+	reads                  timetable                // also for the other replicas of its shards, if it has the lowest address of them
+	quiet                  atomic.Int32             // ticks since it was heard, while it owed something
+	broke                  atomic.Pointer[pb.Error] // why there is no connection, until there is one again
+	noNodes                atomic.Bool              // it last said that it is cut off
+	greeted                atomic.Bool              // there has been a connection
 
 	hello atomic.Pointer[pb.ResponseBatch] // what it last said of itself, or nil
 
 	unsweptTicks int // since its calls were last looked at; only sweep uses it
 
+	// All that follows changes with every call, and so shares no line of the processor's cache with the above.
+	_          [cpucache.LineBytes]byte
 	mu         sync.Mutex
+	owed       atomic.Int32 // calls that are queued or sent; it is also read without the lock
 	queue      []*call
 	due        time.Duration // when the queue leaves
 	table      *timetable    // in which it has its place, if any
@@ -50,10 +55,10 @@ type node struct {
 	unanswered bool          // nothing has come since the last batch left
 	releases   uint32        // the crowd's, when the queue began
 	writes     timetable
-	sent       map[uint64]*call
+	sent       sentCalls
+	answered   []*call // by the last batch; only the goroutine that receives uses it
 	bytes      int
 	idleTicks  int // for which it has owed answers, since it last judged a write
-	lastID     uint64
 	ping       bool
 	clock      nodeClock
 	heralded   bool               // the last frame was the herald of the next
@@ -64,7 +69,7 @@ type node struct {
 
 func newNode(r *region, address string) *node {
 	return &node{
-		region: r, address: address, wake: make(chan struct{}, 1), alarm: time.NewTimer(never), sent: map[uint64]*call{},
+		region: r, address: address, wake: make(chan struct{}, 1), alarm: time.NewTimer(never),
 	}
 }
 
@@ -115,33 +120,53 @@ func (n *node) heard(batch *pb.ResponseBatch, responses ...[]byte) {
 	if batch.BusyWriting {
 		n.busyUntil.Store(int64(clock() + busyMemory))
 	}
-	calls := make([]*call, len(responses))
+	calls := n.takeAnswered(batch.Clock, responses)
+	now, earliest := clock(), never
+	for _, k := range calls {
+		if k != nil && k.traits.prompt {
+			earliest = min(earliest, k.left)
+		}
+	}
+	if earliest != never {
+		n.speed.observe(now - earliest)
+	}
+	n.region.crowd.leave(calls...)
+	n.deliver(calls, responses, now)
+	clear(calls)
+}
+
+// takeAnswered returns the call of each response, or nil, in memory that the next batch overwrites.
+func (n *node) takeAnswered(nodeClock int64, responses [][]byte) []*call {
 	n.mu.Lock()
+	defer n.mu.Unlock()
 	if n.clock.asked {
 		n.signal()
 	}
-	n.clock.observe(batch.Clock)
+	n.clock.observe(nodeClock)
 	n.noteAnswer(n.clock.readAt)
-	for i, response := range responses {
-		id := idOf(response)
-		if k := n.sent[id]; k != nil {
-			delete(n.sent, id)
-			n.release(k)
-			calls[i] = k
+	calls, taken := n.answered[:0], int32(0)
+	for _, response := range responses {
+		k := n.sent.take(idOf(response))
+		calls = append(calls, k)
+		if k != nil {
+			cpucache.Want(k, int(unsafe.Offsetof(k.small)))
+			taken++
 		}
 	}
-	n.mu.Unlock()
-	if i := slices.IndexFunc(calls, func(k *call) bool { return k != nil && k.traits.prompt }); i >= 0 {
-		n.speed.observe(clock() - calls[i].left)
+	for _, k := range calls {
+		if k != nil {
+			n.bytes -= len(k.encoded)
+		}
 	}
-	n.region.crowd.leave(calls...)
-	n.deliver(calls, responses)
+	n.owed.Add(-taken)
+	n.answered = calls
+	return calls
 }
 
 // deliver gives each response to its call, unless that is nil.
-func (n *node) deliver(calls []*call, responses [][]byte) {
+func (n *node) deliver(calls []*call, responses [][]byte, now time.Duration) {
 	var lent record
-	judged, now := false, clock()
+	var judged, served bool
 	for i, k := range calls {
 		if k == nil {
 			continue
@@ -152,7 +177,12 @@ func (n *node) deliver(calls []*call, responses [][]byte) {
 			k.refused(pb.Errorf(pb.Code_CODE_UNAVAILABLE, "the answer of %s cannot be read: %v", n.address, err))
 			continue
 		}
-		if !judged && k.traits.writes && response.GetError().GetCode() != pb.Code_CODE_UNAVAILABLE {
+		switch code := response.GetError().GetCode(); {
+		case k.traits.prompt && code == 0:
+			served = true
+		case k.traits.ofRecords && code == pb.Code_CODE_OVERLOADED:
+			n.shedsUntil.Store(int64(now + copingMemory))
+		case k.traits.writes && !judged && code != pb.Code_CODE_UNAVAILABLE:
 			judged = true
 			n.mu.Lock()
 			n.idleTicks = 0
@@ -166,6 +196,9 @@ func (n *node) deliver(calls []*call, responses [][]byte) {
 		if ends {
 			k.recycle()
 		}
+	}
+	if served {
+		n.copesUntil.Store(int64(now + copingMemory))
 	}
 }
 
@@ -194,9 +227,9 @@ func (n *node) withdraw(chosen func(k *call, sent bool) bool) (unsent, sent []*c
 		return true
 	})
 	n.boarding.Store(len(n.queue) > 0)
-	for id, k := range n.sent {
+	for id, k := range n.sent.all() {
 		if chosen(k, true) {
-			delete(n.sent, id)
+			n.sent.take(id)
 			n.release(k)
 			sent = append(sent, k)
 		}

@@ -20,7 +20,7 @@ func TestCallsLeaveASilentNodeWithNoFurtherWait(t *testing.T) {
 			cluster: c, region: n.region, tenant: "acme", traits: traits{writes: writes, repeatable: true}, attempts: 1,
 			started: now, deadline: now.Add(time.Hour), done: func(Result) { left = true },
 		}
-		n.sent[1] = k
+		n.sent.add(k)
 		n.owed.Add(1)
 		for ; !left && ticks < ticksToRedial; ticks++ {
 			n.sweep(now)
@@ -37,8 +37,8 @@ func TestTheBacklogOfANodeThatAnswersIsSweptLessOftenButStillExpires(t *testing.
 	cancel()
 	c, now, ended := &cluster{ctx: closed}, time.Now(), 0
 	n := newNode(newRegion(c, pb.East, nil), "swamped")
-	for id := range uint64(4 * callsPerTick) {
-		n.sent[id] = &call{cluster: c, region: n.region, deadline: now.Add(-time.Second), done: func(Result) { ended++ }}
+	for range 4 * callsPerTick {
+		n.sent.add(&call{cluster: c, region: n.region, deadline: now.Add(-time.Second), done: func(Result) { ended++ }})
 		n.owed.Add(1)
 	}
 	for ticks, want := range []int{0, 0, 0, 4 * callsPerTick} {
@@ -75,12 +75,17 @@ func TestReadsShareABatchAndGoToTheLeaderOnlyIfBothFollowersAreFarBehind(t *test
 	leader, a, b := newNode(r, "leader"), newNode(r, "a"), newNode(r, "b")
 	expect := func(when string, want ...string) {
 		t.Helper()
-		chosen := map[string]bool{}
-		for range 200 {
-			chosen[reader([]*node{leader, a, b}, 0, nil).address] = true
+		const draws = 10_000
+		chosen := map[string]int{}
+		for range draws {
+			chosen[reader([]*node{leader, a, b}, 0, nil).address]++
 		}
+		if chosen["leader"] > 0 {
+			chosen["leader"] = draws
+		}
+		maps.DeleteFunc(chosen, func(_ string, times int) bool { return times < draws/20 })
 		if got := slices.Sorted(maps.Keys(chosen)); !slices.Equal(got, want) {
-			t.Errorf("%s, reads went to %v, and not %v", when, got, want)
+			t.Errorf("%s, nearly all reads went to %v, and not %v", when, got, want)
 		}
 	}
 	expect("at rest", "a", "b")
@@ -152,5 +157,42 @@ func TestAnAmpleBatchDoesNotWaitForItsTime(t *testing.T) {
 	frame = n.nextBatch(nil)
 	if frame == nil || len(n.queue) > 0 {
 		t.Errorf("%d of %d reads still wait", len(n.queue), ampleRequests)
+	}
+}
+
+func TestAReadThatIsShedGoesAtOnceToAReplicaThatCopes(t *testing.T) {
+	r := newRegion(&cluster{}, pb.East, nil)
+	a, b := newNode(r, "a"), newNode(r, "b")
+	r.routes.Store(&routes{shards: [][]*node{{a, b}}})
+	r.cluster.budget.debt.Store(greatestDebt)
+	k := &call{cluster: r.cluster, region: r, node: a, tenant: "acme", attempts: 1, traits: traits{ofRecords: true}}
+	expect := func(when string, want bool) {
+		t.Helper()
+		pause, again := k.plan(pb.Code_CODE_OVERLOADED, k.started)
+		if again != want || again && pause > 2*shortestPause {
+			t.Errorf("%s: tried again %t, after %v", when, again, pause)
+		}
+	}
+	a.copesUntil.Store(int64(never))
+	expect("while no other has served a read", false)
+	b.copesUntil.Store(int64(never))
+	expect("once one has", true)
+	k.attempts = 2
+	expect("when it is shed again", false)
+	k.attempts = 1
+	b.shedsUntil.Store(int64(never))
+	expect("while that one sheds too", false)
+}
+
+func TestALateAnswerFindsNoLaterCall(t *testing.T) {
+	var sent sentCalls
+	first, second := &call{}, &call{}
+	id := sent.add(first)
+	if sent.take(id) != first || sent.take(id) != nil {
+		t.Fatal("an answer did not find its call exactly once")
+	}
+	later := sent.add(second)
+	if sent.take(id) != nil || sent.take(0) != nil || sent.take(later+1) != nil || sent.take(later) != second {
+		t.Error("an answer found another's call")
 	}
 }

@@ -14,6 +14,8 @@ type traits struct {
 	roams, staysOnceSent, patient, diagnostic bool
 	// prompt: a replica answers it at once, so its wait is a measure of the node.
 	prompt bool
+	// ofRecords: any replica may answer it.
+	ofRecords bool
 }
 
 func traitsOf(r *pb.Request) traits {
@@ -27,6 +29,7 @@ func traitsOf(r *pb.Request) traits {
 		staysOnceSent: of.Has(pb.StayingOnceSent),
 		patient:       of.Has(pb.Patient),
 		prompt:        r.GetGet() != nil && r.Token() == "" && !of.Has(pb.AtOwner),
+		ofRecords:     r.ReadsRecords(),
 		diagnostic:    of.Has(pb.Diagnostic),
 	}
 }
@@ -135,6 +138,9 @@ func (k *call) plan(code pb.Code, now time.Time) (pause time.Duration, again boo
 	other := k.elsewhere()
 	switch code {
 	case pb.Code_CODE_OVERLOADED:
+		if k.traits.ofRecords && k.attempts == 1 && k.anotherReplicaCopes() {
+			return jitter(shortestPause), true
+		}
 		return jitter(max(pause, overloadedPause)), k.cluster.budget.spend()
 	case pb.Code_CODE_UNAVAILABLE:
 		k.region.invalidateRoutes()

@@ -7,18 +7,12 @@ import (
 	"time"
 )
 
-// slack says when a replica is passed over for reads: while it takes half as long again as another, and this much more,
-// or owes twice as many answers, and this many more.
-type slack struct {
-	time  time.Duration
-	calls int32
-}
-
-var (
-	// littleSlack chooses between the followers.
-	littleSlack = slack{2 * time.Millisecond, 64}
-	// The leader has all the writes of its cell to see to. It seems quick only for as long as it gets few reads.
-	muchSlack = slack{10 * time.Millisecond, batchRequests}
+// A replica is passed over for reads while it takes half as long again as another, and slackTime more, or owes twice as
+// many answers, and slackCalls more. That is much, since the leader has all the writes of its cell to see to, and seems
+// quick only for as long as it gets few reads.
+const (
+	slackTime  = 10 * time.Millisecond
+	slackCalls = batchRequests
 )
 
 // speed is how long a node has lately taken to answer a plain read. Updates may race; it is only a guide.
@@ -33,9 +27,9 @@ func (s *speed) observe(took time.Duration) {
 // fade runs once a tick, so that a node that is passed over is in time tried again.
 func (s *speed) fade() { s.mean.Add(-s.mean.Load() / 64) }
 
-func (n *node) keepsUpWith(others []*node, shard uint32, s slack) bool {
+func (n *node) keepsUpWith(others []*node, shard uint32) bool {
 	return !slices.ContainsFunc(others, func(other *node) bool {
-		lags := n.owed.Load() > 2*other.owed.Load()+s.calls || n.speed.get() > other.speed.get()*3/2+s.time
+		lags := n.owed.Load() > 2*other.owed.Load()+slackCalls || n.speed.get() > other.speed.get()*3/2+slackTime
 		return lags && other.serves(shard)
 	})
 }
@@ -46,6 +40,8 @@ const (
 	// A node whose reads have taken swampedSpeed for ticksToSwamp has more than a hiccup, and will soon refuse some.
 	swampedSpeed = 30 * time.Millisecond
 	ticksToSwamp = 20
+	// copingMemory is how long it counts that a node has served a read, or has shed one.
+	copingMemory = 250 * time.Millisecond
 )
 
 // reviewSpeed runs once a tick.
@@ -70,31 +66,58 @@ func (n *node) spared(followers []*node, shard uint32) bool {
 	return len(followers) > 1 && !slices.ContainsFunc(followers, unfit) && slices.ContainsFunc(followers, copes)
 }
 
+// anotherReplicaCopes reports whether a read that was shed is likely to be served elsewhere. To try that deepens no
+// overload.
+func (k *call) anotherReplicaCopes() bool {
+	replicas, shard := k.region.routes.Load().replicas(k.tenant)
+	now := int64(clock())
+	return slices.ContainsFunc(replicas, func(n *node) bool {
+		return n != k.node && n.serves(shard) && now < n.copesUntil.Load() && now >= n.shedsUntil.Load()
+	})
+}
+
+// appeal is the weight with which a follower is drawn for a batch. If each client took the best, all would take the
+// same one, and swamp each in turn. See journal/decisions/which-follower-reads.md.
+func (n *node) appeal() float64 {
+	const usualBatch = 32
+	burden := float64(n.speed.get()+time.Millisecond) * float64(n.owed.Load()+usualBatch)
+	return 1 / (burden * burden)
+}
+
 // reader returns the replica for a read. That is the follower whose batch is about to leave, since to choose again for
-// each read would fill several batches at once. A new batch goes to any follower that keeps up, or else to the leader.
+// each read would fill several batches at once. A new batch goes to a follower that keeps up, or else to the leader.
 func reader(replicas []*node, shard uint32, avoid *node) *node {
 	if len(replicas) == 0 {
 		return nil
 	}
 	leader, followers := replicas[0], replicas[1:]
+	for _, n := range followers {
+		if n.boarding.Load() && n != avoid && n.serves(shard) && n.owed.Load() < slackCalls {
+			return n
+		}
+	}
 	spared := leader.spared(followers, shard)
 	if spared {
 		replicas = followers
 	}
-	usable := func(n *node) bool { return n != avoid && n.serves(shard) && n.keepsUpWith(replicas, shard, muchSlack) }
+	usable := func(n *node) bool { return n != avoid && n.serves(shard) && n.keepsUpWith(replicas, shard) }
+	var drawn *node
+	var total float64
 	for _, n := range followers {
-		if n.boarding.Load() && usable(n) {
+		if !usable(n) {
+			continue
+		}
+		if n.boarding.Load() {
 			return n
 		}
-	}
-	first := rand.IntN(max(1, len(followers)))
-	for _, s := range [...]slack{littleSlack, muchSlack} {
-		for i := range followers {
-			n := followers[(first+i)%len(followers)]
-			if usable(n) && n.keepsUpWith(followers, shard, s) {
-				return n
-			}
+		appeal := n.appeal()
+		total += appeal
+		if rand.Float64()*total < appeal {
+			drawn = n
 		}
+	}
+	if drawn != nil {
+		return drawn
 	}
 	if !spared && usable(leader) {
 		return leader

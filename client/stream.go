@@ -6,12 +6,14 @@ import (
 	"net"
 	"slices"
 	"time"
+	"unsafe"
 
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"tidewell.dev/homeport/internal/frames"
 	"tidewell.dev/homeport/internal/limits"
+	"tidewell.dev/homeport/internal/system/cpucache"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
@@ -157,6 +159,9 @@ func (n *node) nextBatch(spare []byte) []byte {
 		n.alarm.Reset(wait)
 		return nil
 	}
+	for _, k := range n.queue[:min(len(n.queue), ampleRequests)] { // Other goroutines have written them.
+		cpucache.Want(k, int(unsafe.Offsetof(k.small))+cpucache.LineBytes)
+	}
 	count, size := 0, 0
 	for count < min(len(n.queue), batchRequests) && size < batchBytes {
 		size += len(n.queue[count].encoded) + requestOverhead
@@ -175,8 +180,6 @@ func (n *node) nextBatch(spare []byte) []byte {
 	n.boarding.Store(false)
 	frame := slices.Grow(spare[:0], frames.HeaderBytes+size)[:frames.HeaderBytes]
 	for _, k := range n.queue[:count] {
-		n.lastID++
-		n.sent[n.lastID] = k
 		k.attempts++
 		k.left, k.heldTicks = now, 0
 		var expiry int64
@@ -191,7 +194,7 @@ func (n *node) nextBatch(spare []byte) []byte {
 		if n.hello.Load().GetGateway() {
 			onlyIn = k.onlyIn
 		}
-		frame = appendRequest(frame, k.encodedFor(n.hello.Load()), n.lastID, k.deadline.Sub(wall), expiry, onlyIn)
+		frame = appendRequest(frame, k.encodedFor(n.hello.Load()), n.sent.add(k), k.deadline.Sub(wall), expiry, onlyIn)
 	}
 	n.noteDeparture(now)
 	n.region.crowd.depart(n.queue[:count]...)
