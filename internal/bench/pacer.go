@@ -76,6 +76,8 @@ type pacer struct {
 	sleeper *quiet.Sleeper
 	// thinking is the conditional updates whose writes are not yet due, in order.
 	thinking []*conditional
+	// swamped says that mostUnanswered were under way when it last looked.
+	swamped bool
 }
 
 func (p *pacer) pace(ctx context.Context, rate float64) {
@@ -83,10 +85,12 @@ func (p *pacer) pace(ctx context.Context, rate float64) {
 	next := p.plan.from + gap()
 	for sent := 0; next < p.plan.to && ctx.Err() == nil; {
 		now := p.now()
+		p.swamped = p.unanswered.Load() >= mostUnanswered
 		for ; next <= now && next < p.plan.to; next += gap() {
 			sent++
 			if sent%16 == 0 {
 				now = p.now()
+				p.swamped = p.unanswered.Load() >= mostUnanswered
 				p.recorder.add(sent/16, sample{series: results.Lateness, intended: next, answered: now, outcome: timed})
 				p.release(now)
 			}
@@ -123,7 +127,7 @@ func (p *pacer) start(intended time.Duration) {
 	}
 	op.region = p.regionFor(t, remoteShare)
 	switch {
-	case p.unanswered.Load() >= mostUnanswered:
+	case p.swamped:
 		op.record(series, refused, results.Dropped)
 	case k >= get:
 		p.startRead(op, k)

@@ -33,6 +33,7 @@ import (
 	"tidewell.dev/homeport/internal/bench/results"
 	"tidewell.dev/homeport/internal/bench/workload"
 	"tidewell.dev/homeport/internal/system/clock"
+	"tidewell.dev/homeport/internal/system/cpucache"
 	"tidewell.dev/homeport/internal/system/usage"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
@@ -76,7 +77,9 @@ type run struct {
 	alarms   cause.Watch
 	statuses [pb.West + 1]atomic.Pointer[pb.StatusResponse] // nil while a region does not answer
 	// fresh hands new acknowledgements to whichever lag probe is idle.
-	fresh      chan freshWrite
+	fresh chan freshWrite
+	// Every operation changes unanswered twice, and reads the fields above.
+	_          [cpucache.LineBytes]byte
 	unanswered atomic.Int64
 
 	mu  sync.Mutex

@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 
 	"tidewell.dev/homeport/internal/bench/oracle"
+	"tidewell.dev/homeport/internal/system/cpucache"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
@@ -25,11 +26,13 @@ type tenant struct {
 	// removes the oldest, so equal shares of them keep the data at its size. They change under the lock, and only grow.
 	// Reads draw their keys without it: a busy tenant's pacers would queue there, and fall behind.
 	oldest, next atomic.Uint32
-	sights       sightQueue
 
+	// Every answer changes what follows, and every pacer reads what is above.
+	_      [cpucache.LineBytes]byte
 	mu     sync.Mutex
 	order  *oracle.Order
 	latest token
+	sights sightQueue
 }
 
 // token is an acknowledged write that a buyer may ask to read.
@@ -86,6 +89,10 @@ type sightQueue struct {
 
 // saw has the oracle judge what a read showed, before the last of the tenant's reads that are under way ends.
 func (t *tenant) saw(sights ...oracle.Sight) {
+	if t.mu.TryLock() {
+		t.judge(sights)
+		return
+	}
 	q := &t.sights
 	q.mu.Lock()
 	defer q.mu.Unlock()
@@ -98,11 +105,16 @@ func (t *tenant) saw(sights ...oracle.Sight) {
 		q.waiting, q.spare = q.spare[:0], q.waiting
 		q.mu.Unlock()
 		t.mu.Lock()
-		for _, s := range q.spare {
-			t.order.Saw(s)
-		}
-		t.mu.Unlock()
+		t.judge(q.spare)
 		q.mu.Lock()
 	}
 	q.carried = false
+}
+
+// judge takes the tenant's lock held, and releases it.
+func (t *tenant) judge(sights []oracle.Sight) {
+	defer t.mu.Unlock()
+	for _, s := range sights {
+		t.order.Saw(s)
+	}
 }
