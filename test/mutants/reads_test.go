@@ -20,7 +20,16 @@ func init() {
 			catcher{"internal/node/api", "TestOneTenantsLargeReadsDoNotHoldUpItsBatch"}),
 		oneEdit("reads: keep what an interrupted read has unpacked", "shard/reads/unpacked.go", " || r.interrupted()", "", disturbed),
 		oneEdit("reads: keep what a read has unpacked across a purge", "shard/reads/unpacked.go", " || r.purged()", "", disturbed),
-		oneEdit("reads: name an old record by the last span", "shard/cache/view_hint.go", "offset < starts[len(starts)-1].Offset", "false",
+		oneEdit("reads: name a span's first record by the span before", "shard/cache/view_hint.go", "s.firsts, offset+1)", "s.firsts, offset)",
 			catcher{"internal/core/shard/cache", "TestAViewNamesThePositionsThatItsLogsDo"}),
+		oneEdit("reads: unpack a hit that a commit has overtaken", "storage/hot/stripe.go",
+			"bytes.Equal(held.Stored, v.Stored)", "bytes.Equal(v.Stored, v.Stored) && held.Stored != nil",
+			catcher{"internal/core/storage/hot", "TestAKeyHasItsLatestValueOrNone"}),
+		oneEdit("reads: wait for the disk in a prompt read", "storage/prompt.go", "l.prompt = &l.room", "l.prompt = nil",
+			catcher{"internal/core/storage", "TestAPromptReadIsRightOrElseWouldWait"}),
+		oneEdit("reads: put off the check of a hit", "storage/unpacking.go", "prompt = nil", "",
+			catcher{"internal/core/storage", "TestAHitThatIsCheckedGoesToTheDiskEvenIfItIsPrompt"}),
+		oneEdit("reads: give a late answer to a later call", "../../client/sent.go", " || s.slots[number].id != id", "",
+			catcher{"client", "TestALateAnswerFindsNoLaterCall"}),
 	)
 }

@@ -1,6 +1,7 @@
 package cache
 
 import (
+	"slices"
 	"unsafe"
 
 	"tidewell.dev/homeport/internal/core/shard/ownership"
@@ -37,43 +38,48 @@ func (v *View) CatchingUp() bool { return v.Gist.catchingUp }
 // IsRemote reports whether a region is the other one.
 func (v *View) IsRemote(region pb.Region) bool { return region != v.Gist.region }
 
-// Spans has the first position of each span of both logs, side by side. To find one in a log would be to follow a
-// pointer at each step of the search.
-type Spans struct{ east, west []ownership.Position }
+// Spans has the first position of each span of both logs. To find one in a log would be to follow a pointer at each
+// step of the search.
+type Spans struct{ east, west spans }
+
+// spans has the last, which most records are of, in the view itself. Its offset is zero if there is none.
+type spans struct {
+	last   ownership.Position
+	firsts []uint64
+	starts []ownership.Position
+}
 
 // SpansOf takes a state that may be nil.
 func SpansOf(a *ownership.ShardState) Spans {
 	if a == nil {
 		return Spans{}
 	}
-	startsOf := func(origin pb.Region) (starts []ownership.Position) {
+	spansOf := func(origin pb.Region) (s spans) {
 		for _, span := range a.Log(origin).GetSpans() {
-			starts = append(starts, a.Position(origin, span.First))
+			s.last = a.Position(origin, span.First)
+			s.firsts, s.starts = append(s.firsts, span.First), append(s.starts, s.last)
 		}
-		return starts
+		return s
 	}
-	return Spans{startsOf(pb.East), startsOf(pb.West)}
+	return Spans{spansOf(pb.East), spansOf(pb.West)}
 }
 
 // Position is that of the view's state.
 func (v *View) Position(origin pb.Region, offset uint64) ownership.Position {
-	starts := v.Spans.east
+	s := &v.Spans.east
 	if origin == pb.West {
-		starts = v.Spans.west
+		s = &v.Spans.west
 	}
-	for len(starts) > 0 && offset < starts[len(starts)-1].Offset {
-		if half := len(starts) / 2; offset < starts[half].Offset {
-			starts = starts[:half]
-		} else {
-			starts = starts[half : len(starts)-1]
+	start := &s.last
+	if offset < start.Offset {
+		if after, _ := slices.BinarySearch(s.firsts, offset+1); after > 0 {
+			start = &s.starts[after-1]
 		}
 	}
-	if len(starts) == 0 || !origin.Valid() {
+	if start.Offset == 0 || start.Offset > offset || start.Origin != origin {
 		return v.ShardState.Position(origin, offset)
 	}
-	p := starts[len(starts)-1]
-	p.Offset = offset
-	return p
+	return ownership.Position{Origin: origin, Incarnation: start.Incarnation, Offset: offset, Term: start.Term, Key: start.Key}
 }
 
 // WantView asks the processor for what every read needs of the replica's view. It does not wait.

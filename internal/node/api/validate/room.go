@@ -47,6 +47,7 @@ const (
 	getTag     = 3<<3 | 2
 	expiryTag  = 11<<3 | 1
 	timeoutTag = 13 << 3
+	labelTag   = 15<<3 | 1
 
 	tenantTag = 1<<3 | 2
 	keyTag    = 2<<3 | 2
@@ -63,10 +64,11 @@ func (r *Room) decodeUsualGet(b []byte) bool {
 		switch {
 		case seen&bit != 0:
 			return false
-		case tag == expiryTag && len(b) > 8:
+		case tag == expiryTag || tag == labelTag:
+			if len(b) <= 8 {
+				return false
+			}
 			value, size = binary.LittleEndian.Uint64(b[1:]), 8
-		case tag == expiryTag:
-			return false
 		case value >= 0x80:
 			if value, size = binary.Uvarint(b[1:]); size <= 0 {
 				return false
@@ -80,6 +82,8 @@ func (r *Room) decodeUsualGet(b []byte) bool {
 			r.request.TimeoutMs = uint32(value)
 		case tag == expiryTag:
 			r.request.Expiry = int64(value)
+		case tag == labelTag:
+			r.request.RequestId = value
 		case tag == getTag && value <= uint64(len(b)) && r.decodeNames(b[:value]):
 			b = b[value:]
 		default:

@@ -12,7 +12,9 @@ import (
 
 func usualGet() []byte {
 	get := &pb.GetRequest{Tenant: "acme", Key: "order-1", After: new("token")}
-	return codec.Encode(&pb.Request{Id: 1 << 40, TimeoutMs: 5000, Expiry: -7, Body: &pb.Request_Get{Get: get}})
+	return codec.Encode(&pb.Request{
+		Id: 1 << 40, TimeoutMs: 5000, Expiry: -7, RequestId: 9, Body: &pb.Request_Get{Get: get},
+	})
 }
 
 func checkRoom(t *testing.T, encoded []byte) {
