@@ -65,7 +65,7 @@ func (n *node) serves(shard uint32) bool {
 
 // sweep runs once a tick: it probes a quiet node, and takes back the calls that should wait no longer.
 func (n *node) sweep(now time.Time) {
-	n.reviewSpeed()
+	n.speed.fade()
 	// A node that is behind may be sent no calls, so only a ping would show that it has caught up.
 	if n.owed.Load() == 0 && n.quiet.Load() == 0 && n.behind.Load() == nil && !n.noNodes.Load() {
 		return

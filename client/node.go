@@ -29,11 +29,11 @@ type node struct {
 	// For choosing a node without a lock.
 	speed                  speed
 	copesUntil, shedsUntil atomic.Int64 // by clock; shortly after it last served a read, and last refused one as overloaded
-	slowTicks              atomic.Int64 // for which speed has been swampedSpeed or worse
 	askedGaps              struct{ reads, writes atomic.Int64 }
 	behind                 atomic.Pointer[[]uint32] // the shards that it last said it is behind in, or nil
 	busyUntil              atomic.Int64             // by clock; shortly after it last said that writes keep it busy
 	boarding               atomic.Bool              // a batch is waiting to leave
+	hasReads               atomic.Bool              // one of its calls could have gone to any replica
 	reads                  timetable                // also for the other replicas of its shards, if it has the lowest address of them
 	quiet                  atomic.Int32             // ticks since it was heard, while it owed something
 	broke                  atomic.Pointer[pb.Error] // why there is no connection, until there is one again
@@ -227,6 +227,7 @@ func (n *node) withdraw(chosen func(k *call, sent bool) bool) (unsent, sent []*c
 		return true
 	})
 	n.boarding.Store(len(n.queue) > 0)
+	n.hasReads.Store(false)
 	for id, k := range n.sent.all() {
 		if chosen(k, true) {
 			n.sent.take(id)

@@ -2,8 +2,7 @@ package client
 
 import (
 	"context"
-	"maps"
-	"slices"
+	"math"
 	"testing"
 	"time"
 
@@ -70,53 +69,60 @@ func TestAReplicaThatIsBehindIsNotChosenBecauseTheOthersAreBusy(t *testing.T) {
 	}
 }
 
-func TestReadsShareABatchAndGoToTheLeaderOnlyIfBothFollowersAreFarBehind(t *testing.T) {
+func TestReadsShareABatchAndGoToTheLeaderOnlyIfBothFollowersAreSlow(t *testing.T) {
 	r := newRegion(&cluster{}, pb.East, nil)
 	leader, a, b := newNode(r, "leader"), newNode(r, "a"), newNode(r, "b")
-	expect := func(when string, want ...string) {
+	// expect takes the shares of the leader, a and b. Zero and one are exact.
+	expect := func(when string, shares ...float64) {
 		t.Helper()
 		const draws = 10_000
-		chosen := map[string]int{}
+		replicas, chosen := []*node{leader, a, b}, map[*node]float64{}
 		for range draws {
-			chosen[reader([]*node{leader, a, b}, 0, nil).address]++
+			chosen[reader(replicas, 0, nil)]++
 		}
-		if chosen["leader"] > 0 {
-			chosen["leader"] = draws
-		}
-		maps.DeleteFunc(chosen, func(_ string, times int) bool { return times < draws/20 })
-		if got := slices.Sorted(maps.Keys(chosen)); !slices.Equal(got, want) {
-			t.Errorf("%s, nearly all reads went to %v, and not %v", when, got, want)
+		for i, n := range replicas {
+			if got := chosen[n] / draws; math.Abs(got-shares[i]) > 0.05 || shares[i] == 0 && got > 0 {
+				t.Errorf("%s, %s got %.3f of the reads, and not %.2f", when, n.address, got, shares[i])
+			}
 		}
 	}
-	expect("at rest", "a", "b")
+	take := func(n *node, ms time.Duration) { n.speed.mean.Store(int64(ms * time.Millisecond)) }
+	expect("at rest", 0, 0.5, 0.5)
 	a.owed.Store(200)
-	expect("while one owes more", "b")
+	expect("while one owes more", 0, 0.02, 0.98)
 	a.boarding.Store(true)
-	expect("while its batch is about to leave", "a")
+	expect("while its batch is about to leave", 0, 1, 0)
 	a.boarding.Store(false)
 	b.owed.Store(200)
-	expect("while both owe more than the leader", "a", "b")
-	b.speed.mean.Store(int64(5 * time.Millisecond))
-	expect("while one is slower", "a")
+	expect("while both owe more than the leader", 0, 0.5, 0.5)
+	take(b, 2)
+	expect("while one is slower", 0, 0.9, 0.1)
+	take(b, 20)
+	expect("while it is far slower", 0, 1, 0)
+	take(b, 0)
 	a.boarding.Store(true)
 	a.owed.Store(2 * batchRequests)
-	expect("while the other owes far more", "b")
-	b.speed.mean.Store(int64(time.Second))
-	expect("while both are far behind", "leader")
+	expect("while the other owes far more", 0, 0, 1)
+	a.boarding.Store(false)
+	a.owed.Store(0)
+	b.owed.Store(0)
+	take(a, 21)
+	take(b, 21)
+	expect("while both are slow", 0.67, 0.17, 0.17)
+	leader.hasReads.Store(true)
+	expect("once the leader's batch has some", 1, 0, 0)
+	leader.hasReads.Store(false)
 	leader.heard(&pb.ResponseBatch{BusyWriting: true})
 	if leader.busyUntil.Add(int64(time.Hour)) == int64(time.Hour) { // The word must outlast this test.
 		t.Error("the leader's word was not noted")
 	}
-	expect("while the leader is busy writing too", "b")
-	a.speed.mean.Store(int64(time.Second))
-	for range ticksToSwamp {
-		a.reviewSpeed()
-		b.reviewSpeed()
-	}
-	expect("once both have long been slow", "leader")
-	a.slowTicks.Store(0)
+	expect("while the leader is busy writing too", 0, 0.5, 0.5)
 	b.noteBehind([]uint32{0})
-	expect("while it has only one follower", "leader")
+	expect("while it has only one follower", 0.8, 0.2, 0)
+	b.noteBehind(nil)
+	take(a, 1000)
+	take(b, 1000)
+	expect("once both are far behind", 1, 0.01, 0.01)
 }
 
 func TestAWriteThatMayHaveBeenAppliedIsNotRetriedUntilItsKeyHasExpired(t *testing.T) {

@@ -8,8 +8,7 @@ import (
 )
 
 // A replica is passed over for reads while it takes half as long again as another, and slackTime more, or owes twice as
-// many answers, and slackCalls more. That is much, since the leader has all the writes of its cell to see to, and seems
-// quick only for as long as it gets few reads.
+// many answers, and slackCalls more.
 const (
 	slackTime  = 10 * time.Millisecond
 	slackCalls = batchRequests
@@ -37,34 +36,12 @@ func (n *node) keepsUpWith(others []*node, shard uint32) bool {
 const (
 	// busyMemory is how long a node's word that it is busy holds. It may be sent nothing more to answer.
 	busyMemory = time.Second
-	// A node whose reads have taken swampedSpeed for ticksToSwamp has more than a hiccup, and will soon refuse some.
-	swampedSpeed = 30 * time.Millisecond
-	ticksToSwamp = 20
 	// copingMemory is how long it counts that a node has served a read, or has shed one.
 	copingMemory = 250 * time.Millisecond
+	// A leader's reads count as taking busyHandicap longer while writes keep its machine full, and otherwise slackTime.
+	// Its writes wait behind them.
+	busyHandicap = 30 * time.Millisecond
 )
-
-// reviewSpeed runs once a tick.
-func (n *node) reviewSpeed() {
-	n.speed.fade()
-	if n.speed.get() < swampedSpeed {
-		n.slowTicks.Store(0)
-	} else {
-		n.slowTicks.Add(1)
-	}
-}
-
-// spared reports whether a leader is to get no reads, though its followers are slow. It could serve few of them, and
-// writes would wait behind those on their connection. But it must help a lone follower, or followers that are swamped.
-func (n *node) spared(followers []*node, shard uint32) bool {
-	until := time.Duration(n.busyUntil.Load())
-	if until == 0 || clock() >= until {
-		return false
-	}
-	copes := func(follower *node) bool { return follower.slowTicks.Load() < ticksToSwamp }
-	unfit := func(follower *node) bool { return !follower.serves(shard) }
-	return len(followers) > 1 && !slices.ContainsFunc(followers, unfit) && slices.ContainsFunc(followers, copes)
-}
 
 // anotherReplicaCopes reports whether a read that was shed is likely to be served elsewhere. To try that deepens no
 // overload.
@@ -76,54 +53,67 @@ func (k *call) anotherReplicaCopes() bool {
 	})
 }
 
-// appeal is the weight with which a follower is drawn for a batch. If each client took the best, all would take the
-// same one, and swamp each in turn. See journal/decisions/which-follower-reads.md.
-func (n *node) appeal() float64 {
-	const usualBatch = 32
-	burden := float64(n.speed.get()+time.Millisecond) * float64(n.owed.Load()+usualBatch)
-	return 1 / (burden * burden)
+// raffle draws a replica for a batch of reads, by the inverse square of its burden. If each client took the best, all
+// would take the same one, and swamp each in turn. See journal/decisions/which-replica-reads.md.
+type raffle struct {
+	drawn *node
+	total float64
 }
 
-// reader returns the replica for a read. That is the follower whose batch is about to leave, since to choose again for
-// each read would fill several batches at once. A new batch goes to a follower that keeps up, or else to the leader.
+func (r *raffle) enter(n *node, handicap time.Duration) {
+	const usualBatch = 32
+	burden := float64(n.speed.get()+handicap+time.Millisecond) * float64(n.owed.Load()+usualBatch)
+	weight := 1 / (burden * burden)
+	r.total += weight
+	if rand.Float64()*r.total < weight {
+		r.drawn = n
+	}
+}
+
+// handicap is that of a leader. One that has a lone follower must help it, however busy.
+func (n *node) handicap(followers int) time.Duration {
+	if until := time.Duration(n.busyUntil.Load()); followers > 1 && until != 0 && clock() < until {
+		return busyHandicap
+	}
+	return slackTime
+}
+
+// reader returns the replica for a read, or nil. That is the one whose batch is about to leave, since to choose again for
+// each read would fill several batches at once. A new batch goes to a follower that keeps up with the other. The leader
+// is drawn too, once no follower is quicker than its handicap.
 func reader(replicas []*node, shard uint32, avoid *node) *node {
 	if len(replicas) == 0 {
 		return nil
 	}
 	leader, followers := replicas[0], replicas[1:]
+	usable := func(n *node) bool { return n != avoid && n.serves(shard) }
 	for _, n := range followers {
-		if n.boarding.Load() && n != avoid && n.serves(shard) && n.owed.Load() < slackCalls {
+		if n.boarding.Load() && usable(n) && n.owed.Load() < slackCalls {
 			return n
 		}
 	}
-	spared := leader.spared(followers, shard)
-	if spared {
-		replicas = followers
-	}
-	usable := func(n *node) bool { return n != avoid && n.serves(shard) && n.keepsUpWith(replicas, shard) }
-	var drawn *node
-	var total float64
+	var draw raffle
+	serving, quickest := 0, never
 	for _, n := range followers {
 		if !usable(n) {
 			continue
 		}
-		if n.boarding.Load() {
-			return n
+		serving++
+		if n.owed.Load() < slackCalls {
+			quickest = min(quickest, n.speed.get())
 		}
-		appeal := n.appeal()
-		total += appeal
-		if rand.Float64()*total < appeal {
-			drawn = n
+		if avoid != nil || n.keepsUpWith(followers, shard) {
+			draw.enter(n, 0)
 		}
 	}
-	if drawn != nil {
-		return drawn
+	if handicap := leader.handicap(serving); usable(leader) && (quickest > handicap || draw.drawn == nil) {
+		if leader.hasReads.Load() && leader.owed.Load() < slackCalls {
+			return leader
+		}
+		draw.enter(leader, handicap)
 	}
-	if !spared && usable(leader) {
-		return leader
+	if draw.drawn == nil && serving > 1 { // One is the slower, and the other owes more.
+		return lessBusy(followers, avoid, answering)
 	}
-	// One may be the slower while the other owes more. A replica that is behind owes nothing, and is no better for
-	// that.
-	return lessBusy(slices.DeleteFunc(slices.Clone(replicas), func(n *node) bool { return !n.serves(shard) }), avoid,
-		answering)
+	return draw.drawn
 }

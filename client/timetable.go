@@ -50,6 +50,9 @@ func (n *node) schedule(k *call) {
 		n.due, n.table, n.releases = never, nil, n.region.crowd.releases.Load()
 		n.boarding.Store(true)
 	}
+	if k.traits.ofRecords && !k.hasToken && !n.hasReads.Load() {
+		n.hasReads.Store(true)
+	}
 	now := k.started.Sub(programStart)
 	switch allAboard := n.region.crowd.join(k); {
 	case allAboard || !k.inCrowd():
@@ -109,6 +112,7 @@ func (n *node) noteDeparture(now time.Duration) {
 		n.table.book(now, n.gap)
 	}
 	n.unanswered = true
+	n.hasReads.Store(false)
 	n.alarm.Stop()
 }
 
