@@ -29,6 +29,8 @@ func init() {
 			catcher{"internal/core/storage", "TestAPromptReadIsRightOrElseWouldWait"}),
 		oneEdit("reads: put off the check of a hit", "storage/unpacking.go", "prompt = nil", "",
 			catcher{"internal/core/storage", "TestAHitThatIsCheckedGoesToTheDiskEvenIfItIsPrompt"}),
+		oneEdit("reads: search a page of an older index", "storage/segments/prompt.go", "h.version == v && ", "",
+			catcher{"internal/core/storage", "TestALookupThatACheckpointOvertakesFindsTheNewValue"}),
 		oneEdit("reads: give a late answer to a later call", "../../client/sent.go", " || s.slots[number].id != id", "",
 			catcher{"client", "TestALateAnswerFindsNoLaterCall"}),
 	)

@@ -3,6 +3,7 @@ package storage
 import (
 	"errors"
 	"math/rand/v2"
+	"strings"
 	"testing"
 )
 
@@ -77,5 +78,18 @@ func TestAHitThatIsCheckedGoesToTheDiskEvenIfItIsPrompt(t *testing.T) {
 	must(t, u.Unpacking.Scan(&live, Span{Start: record(0), End: record(1)}, u, func(_, _ []byte) bool { return true }))
 	if reads := s.disk.reads - before; reads != 2 {
 		t.Errorf("a get and a scan made %d reads of the disk", reads)
+	}
+}
+
+func TestALookupThatACheckpointOvertakesFindsTheNewValue(t *testing.T) {
+	s := newShop(t, 5)
+	l := lookUp(s.space, record(0), LookupSteps)
+	s.write(1)
+	s.save()
+	u := &unpacker{}
+	value, err := u.Finish(&Live{Space: s.space}, l, u)
+	must(t, err)
+	if want := s.model[string(record(0))]; !strings.HasSuffix(string(value), want) {
+		t.Errorf("it found %.30q, and not %.30q", value, want)
 	}
 }

@@ -60,8 +60,21 @@ func (u *unpacker) Unpack(to, stored []byte, mostBytes int) []byte {
 	return append(append(to, unpackedMark...), stored...)
 }
 
+// lookUp takes so many steps of a lookup.
+func lookUp(s *Space, key []byte, steps int) *Lookup {
+	l := &Lookup{}
+	l.Begin(s, key)
+	l.WantEntry()
+	l.WantBeneath()
+	for step := range steps {
+		l.Step(step)
+	}
+	return l
+}
+
 func (u *unpacker) Get(key []byte) ([]byte, error) {
-	value, err := u.Unpacking.Get(&Live{Space: u.space}, key, u)
+	l := lookUp(u.space, key, rand.IntN(LookupSteps+1))
+	value, err := u.Finish(&Live{Space: u.space}, l, u)
 	return bytes.Clone(bytes.TrimPrefix(value, []byte(unpackedMark))), err
 }
 

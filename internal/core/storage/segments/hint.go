@@ -9,10 +9,12 @@ import (
 // Hint is a search of the index that is on its way. Each step asks the processor for what the next will need, and does
 // not wait. It reads only memory, and so needs no view. The zero value asks for nothing.
 type Hint struct {
-	version *version
-	page    *page
-	hash    keyHash
-	blocks  [2]blockHint
+	version   *version
+	key       []byte
+	low, high int // what is left of the search for its page
+	page      *page
+	hash      keyHash
+	blocks    [2]blockHint
 }
 
 // blockHint is for a block that is in memory and has a guide.
@@ -22,22 +24,40 @@ type blockHint struct {
 	run    int
 }
 
-// HintSteps is how many follow Space.Hint.
-const HintSteps = 5
+// HintSteps is how many follow Space.Hint. The first pageSteps of them find the page.
+const (
+	HintSteps = pageSteps + 5
+	pageSteps = 2
+)
 
-// Hint begins one. It does not block.
+// nearBounds is how many are left when the search for a page leaves the memory that every search touches.
+const nearBounds = 5
+
+// Hint begins one, and keeps the key. It does not block.
 func (s *Space) Hint(key []byte) Hint {
 	v := s.current.Load()
-	h := Hint{version: v, page: &v.pages[v.pageOf(key)], hash: s.store.hash(key)}
-	cpucache.Want(h.page, int(unsafe.Sizeof(page{})))
+	h := Hint{version: v, key: key, hash: s.store.hash(key)}
+	h.low, h.high = v.narrow(key, 1, len(v.pages), nearBounds)
+	cpucache.WantSlice(v.pages[h.low-1 : h.high])
 	return h
 }
 
 // Step is called with each number below HintSteps in turn.
 func (h *Hint) Step(step int) {
-	if h.page == nil {
-		return
+	switch v := h.version; {
+	case v == nil:
+	case step == 0 && h.low < h.high: // The bounds lie side by side.
+		first, last := v.pages[h.low].low, v.pages[h.high-1].low
+		cpucache.Want(unsafe.SliceData(first), max(0, cap(first)-cap(last))+len(last))
+	case step == 1:
+		low, _ := v.narrow(h.key, h.low, h.high, 0)
+		h.page = &v.pages[low-1]
+	case step >= pageSteps:
+		h.stepInPage(step - pageSteps)
 	}
+}
+
+func (h *Hint) stepInPage(step int) {
 	if step == 0 {
 		h.blocks[0].handle, h.blocks[1].handle = h.page.delta, h.page.base
 	}

@@ -52,7 +52,7 @@ func (p *Prompt) read(v *version, key []byte, at location, buffer []byte) ([]byt
 func (s *Space) Fetch(key, to []byte, h *Hint, p *Prompt) ([]byte, error) {
 	v := s.pin()
 	defer v.Close()
-	if h.version == v {
+	if h.version == v && h.page != nil {
 		return v.getIn(h.page, key, to, p)
 	}
 	return v.getIn(&v.pages[v.pageOf(key)], key, to, p)

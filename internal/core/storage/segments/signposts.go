@@ -15,6 +15,9 @@ type signpost uint64
 
 // signpostOf takes a key that has at least so many bytes. It pads the rest with zeros.
 func signpostOf(key []byte, shared uint16) signpost {
+	if rest := key[shared:]; len(rest) >= 8 {
+		return signpost(binary.BigEndian.Uint64(rest))&^math.MaxUint16 | signpost(shared)
+	}
 	var head [8]byte
 	copy(head[:6], key[shared:])
 	return signpost(binary.BigEndian.Uint64(head[:])) | signpost(shared)
@@ -36,8 +39,13 @@ func (v *version) placeSignposts(low, high int) {
 
 // pageOf returns the index of the page that would have a key.
 func (v *version) pageOf(key []byte) int {
-	low, high := 1, len(v.pages)
-	for low < high {
+	low, _ := v.narrow(key, 1, len(v.pages), 0)
+	return low - 1
+}
+
+// narrow goes on with a search until at most so many bounds are left. The key's page is from low-1 up to high.
+func (v *version) narrow(key []byte, low, high, bounds int) (int, int) {
+	for high-low > bounds {
 		middle := (low + high) / 2
 		bound := v.signposts[middle]
 		wanted := signpostOf(key, uint16(bound))
@@ -47,5 +55,5 @@ func (v *version) pageOf(key []byte) int {
 			high = middle
 		}
 	}
-	return low - 1
+	return low, high
 }

@@ -26,6 +26,14 @@ func TestSignpostsLeadToTheLastPageThatDoesNotBeginAfterAKey(t *testing.T) {
 			if got := v.pageOf(key); got != i/perPage {
 				t.Fatalf("%q is in page %d, and was sought in page %d", key, i/perPage, got)
 			}
+			h := Hint{version: v, key: key}
+			h.low, h.high = v.narrow(key, 1, len(v.pages), nearBounds)
+			for step := range pageSteps {
+				h.Step(step)
+			}
+			if h.page != &v.pages[i/perPage] {
+				t.Fatalf("the hint for %q has the page from %q", key, h.page.low)
+			}
 		}
 	}
 }
