@@ -86,7 +86,7 @@ func TestReadsShareABatchAndGoToTheLeaderOnlyIfBothFollowersAreSlow(t *testing.T
 			}
 		}
 	}
-	take := func(n *node, ms time.Duration) { n.speed.mean.Store(int64(ms * time.Millisecond)) }
+	take := func(n *node, ms int64) { n.speed.mean.Store(ms * int64(time.Millisecond)) }
 	expect("at rest", 0, 0.5, 0.5)
 	a.owed.Store(200)
 	expect("while one owes more", 0, 0.02, 0.98)
