@@ -63,11 +63,11 @@ func (t *tenant) layBranches() {
 		continued := func(sameEpoch bool) int {
 			fits := func(l *line) bool {
 				tip := l.write(l.end())
-				if w.expired {
+				if w.expired && t.tokens[w.expiry.After] != nil {
 					return tip == t.tokens[w.expiry.After]
 				}
 				return (tip.epoch == w.epoch) == sameEpoch && writerOf(tip.epoch) == writerOf(w.epoch) && tip.seq+1 == w.seq &&
-					(w.fate == lost && sameEpoch || tip.expired && (sameEpoch || l.leadsTo(w)) || tip.item.GetTerm() == w.item.GetTerm())
+					(w.fate == lost && sameEpoch || l.mayShareTakeoverWith(w))
 			}
 			// One salvage may file two branches that a region wrote under one epoch, in two of its failover terms.
 			if i := slices.IndexFunc(t.lines[1:], func(l *line) bool { return fits(l) && l.leadsTo(w) }); i >= 0 {
@@ -87,4 +87,15 @@ func (t *tenant) layBranches() {
 			t.lines = append(t.lines, branch)
 		}
 	}
+}
+
+// mayShareTakeoverWith reports whether the takeover that cut a branch off may have cut a write off too. An expiry has no
+// item that names its takeover.
+func (l *line) mayShareTakeoverWith(w *write) bool {
+	for _, last := range slices.Backward(l.writes) {
+		if !last.expired {
+			return w.expired || last.item.GetTerm() == w.item.GetTerm()
+		}
+	}
+	return true
 }

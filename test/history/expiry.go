@@ -18,7 +18,7 @@ type Expiry struct {
 	// Date is the latest that a right calendar can have shown when it was made.
 	Date  time.Time `json:"date"`
 	Token string    `json:"token"`
-	// After is the token of the write that it followed.
+	// After is the token of the write that it followed, or of a change of epoch since.
 	After  string   `json:"after"`
 	Tenant string   `json:"tenant"`
 	Epoch  uint64   `json:"epoch"`

@@ -83,7 +83,10 @@ func TestSeedsWithOrdering(t *testing.T) { runAll(t, seedsOfEveryKind(orderingSe
 
 func TestSeedsWithIndexes(t *testing.T) { runAll(t, seedsOfEveryKind(indexedSeeds)) }
 
-func TestSeedsWithExpiry(t *testing.T) { runAll(t, seedsOfEveryKind(expiringSeeds)) }
+// The further seeds each have a stranded expiry that the checker once put on the wrong branch.
+func TestSeedsWithExpiry(t *testing.T) {
+	runAll(t, append(seedsOfEveryKind(expiringSeeds), 18_000_100, 2_008_000_005))
+}
 
 func seedsOfEveryKind(traffic uint64) (list []uint64) {
 	for i := range max(*seeds/10, 1) {
