@@ -16,8 +16,8 @@ A second reader, which was a model, went through the changes to existing tests u
 | `033fb36b` | A quarter of the writes may be counted twice after old disks | Compare with the union of both logs |
 | `0b74c60c` | The room that a tenant with no quota must get in a cut is halved, with the reserve for a rejoin | |
 
-Since then, an item may say `before_unknown` with no disk lost, if an operator kept the other side of a fork. In seed 1008000002 a survivor had abandoned its log, which drops
-its undos by design: they ended at offset 131, and the fork was at 84. No second reader has checked that change.
+Since then, an item may say `before_unknown` with no disk lost, if the simulator saw its shard abandon its log after the write, and a rival takeover followed. Abandoning drops
+the undos by design. In seed 1008000002 they were gone up to offset 131, and the rival's fork was at 84. No second reader has checked that change.
 
 Seeds 17000019, 2001000011, 150001000026, 23000000001 and 20000000003 changed a checker, and are not among the kept seeds.
 The value cache's tests covered prefetching beside a compaction, and nothing does now.

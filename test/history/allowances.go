@@ -149,14 +149,17 @@ func (c *checker) givenUpSince(region pb.Region, at time.Duration) bool {
 // it, and an operator then kept that side of the fork.
 func (c *checker) forkChosenAgainst(w *write, ack *Call) bool {
 	kept := writerOf(w.epoch).Other()
-	return w.fate == stranded && c.disksLostIn(kept, ack.Start) && c.forkKeptSince(kept, ack.Start)
+	keeps := func(call *Call) bool {
+		chose := call.Request.GetVouch().GetFor() == "fork" && !call.NotApplied()
+		return chose && call.Region == kept && call.End >= ack.Start
+	}
+	return w.fate == stranded && c.disksLostIn(kept, ack.Start) && slices.ContainsFunc(c.calls, keeps)
 }
 
-// forkKeptSince reports whether an operator may have kept a region's side of a fork after some time.
-func (c *checker) forkKeptSince(kept pb.Region, at time.Duration) bool {
-	return slices.ContainsFunc(c.calls, func(call *Call) bool {
-		return call.Request.GetVouch().GetFor() == "fork" && !call.NotApplied() && call.Region == kept && call.End >= at
-	})
+// mayHaveDroppedUndo reports whether a write's shard was a survivor that abandoned its log, and then lost to a rival.
+func (c *checker) mayHaveDroppedUndo(w *write) bool {
+	log := pb.LogName(writerOf(w.epoch), pb.ShardOf(w.tenant, c.final[0].shards))
+	return c.abandonedUntil[log] > w.sent && c.rivalMayFollow(w.sent)
 }
 
 // filedFromRecords reports whether a write is missing only because its region had trimmed it before it was given up.

@@ -28,6 +28,8 @@ type checker struct {
 	lossReported bool
 	// safeSince is when creations and changes of quota became safe.
 	safeSince time.Duration
+	// abandonedUntil is as in the History.
+	abandonedUntil map[string]time.Duration
 	// reused has the names that deletions.go judges, and lives their tenants, by creation.
 	reused map[string]bool
 	lives  map[uint64]*life
@@ -44,6 +46,7 @@ func Check(h *History) *Report {
 	}
 	slices.SortStableFunc(c.calls, func(a, b *Call) int { return cmp.Compare(a.Start, b.Start) })
 	slices.SortStableFunc(c.faults, func(a, b *Fault) int { return cmp.Compare(a.Start, b.Start) })
+	c.abandonedUntil = h.AbandonedUntil
 	if !c.gatherFinalStates() {
 		return c.Report
 	}

@@ -32,6 +32,9 @@ type History struct {
 	Faults []*Fault
 	// Expiries must be all that were made, if any index has "expire".
 	Expiries []*Expiry
+	// AbandonedUntil has, by a log's name, when its shard was last seen to have given up the undos of writes that the other
+	// region lacks. Only the simulator can see that, and no file keeps it.
+	AbandonedUntil map[string]time.Duration
 }
 
 // Call is one attempt at one request. A retry is another call.

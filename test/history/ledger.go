@@ -66,8 +66,7 @@ func (t *tenant) checkDocuments(w *write) {
 	if w.line.fork > t.trunk.end() && w == w.line.writes[0] && !t.doubtful(w.line) {
 		t.violate(ruleLedger, "the write before a stranded one is in no log and no ledger", w)
 	}
-	// A survivor that abandons its log drops its undos, and then gives way only if an operator keeps the other side.
-	if w.item.BeforeUnknown && !t.disksLostSince(w.sent) && !t.forkKeptSince(writerOf(w.epoch).Other(), w.sent) {
+	if w.item.BeforeUnknown && !t.disksLostSince(w.sent) && !t.mayHaveDroppedUndo(w) {
 		t.violate(ruleLedger, "an item does not know what it overwrote, though no disks were lost since", w)
 	}
 	for i, op := range w.item.Ops {

@@ -95,6 +95,7 @@ func (r *run) watch() {
 		for t := range p.terms {
 			r.entered[t] = cmp.Or(r.entered[t], r.world.Now())
 		}
+		r.noteAbandonedLogs(p)
 		v, other := p.core.Vitals(), p.region().Other()
 		r.noteReplicas(p, v.Replicas)
 		p.sinceRest.ruled = p.sinceRest.ruled || v.Standing.Deposed == other
@@ -113,6 +114,14 @@ func (r *run) watch() {
 	}
 	if isSurvivor[pb.East] && isSurvivor[pb.West] && !r.excused(r.world.Now()) && len(r.errs) == 0 {
 		r.failf("each region holds a lease as the other's survivor")
+	}
+}
+
+func (r *run) noteAbandonedLogs(p *process) {
+	for s := range p.core.Replicas {
+		if state := s.State(); state != nil && state.DeliveredBeforeAbandoning != nil {
+			r.history.AbandonedUntil[pb.LogName(p.region(), s.ID)] = r.world.Now()
+		}
 	}
 }
 

@@ -215,7 +215,8 @@ func (r *run) through(ordeals ...func()) (result Result) {
 func newRun(seed uint64, logs slog.Handler, draw func(*rand.Rand) setting) *run {
 	r := &run{
 		seed: seed, world: sim.NewWorld(seed), plan: rand.New(rand.NewPCG(seed, 1)),
-		history: &history.History{}, diskLost: map[pb.Region]bool{}, destroyed: map[pb.Region]*process{},
+		history:  &history.History{AbandonedUntil: map[string]time.Duration{}},
+		diskLost: map[pb.Region]bool{}, destroyed: map[pb.Region]*process{},
 		truth: newTruth(), keptDown: map[pb.Region]int{}, harm: map[pb.Region]*harm{},
 		fences: fences{
 			oldLeaseExpired: map[takeover]time.Duration{}, latest: map[pb.Region]uint64{},
