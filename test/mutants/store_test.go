@@ -80,6 +80,8 @@ var storeMutants = []mutant{
 		"storage/segments/block.go", "suffix[0] < bound[matched]", "suffix[0] <= bound[matched]", churn),
 	oneEdit("store: copy a stretch of a block past a value that is to move",
 		"storage/segments/draft.go", "keys.copyFollowing(&d.pending, moves)", "_ = moves\nkeys.copyFollowing(&d.pending, nil)", churn),
+	oneEdit("store: have a sweep pass over values that are to move",
+		"storage/segments/sieve.go", "segment |= int(p[1]) << 7", "", churn),
 	oneEdit("store: have a leader's clients wait while it reads their old records",
 		"raft/replica/propose.go", "pl.noteProposed(l.proposals)", "",
 		catcher{"internal/core/shard", "TestALeaderReadsWhatAWriteReplacesBeforeThatIsCommitted"}),

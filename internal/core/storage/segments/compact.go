@@ -134,11 +134,7 @@ func (sw *sweep) remaining(v *version) []uint64 {
 
 // moves implements mover, as does move.
 func (st *step) moves(p payload) bool {
-	if !p.located() {
-		return false
-	}
-	segment := p.segment()
-	return st.mayBeVictim[segment%uint64(len(st.mayBeVictim))] && st.sweep.victims[segment]
+	return st.sieve.mayLocate(p) && p.located() && st.sweep.victims[p.location().segment]
 }
 
 // step is the part of a sweep that makes one version.
@@ -150,15 +146,14 @@ type step struct {
 	looked                  int // bytes of the index
 	baseBuffer, deltaBuffer []byte
 	victims                 windows
-	// mayBeVictim spares most keys a lookup in a map.
-	mayBeVictim [1 << 10]bool
+	sieve                   sieve // of the victims
 }
 
 // run reports whether it reached the last page.
 func (st *step) run() (ended bool) {
 	pages, most := st.from.pages, st.space.store.tuning.stepBytes
 	for segment := range st.sweep.victims {
-		st.mayBeVictim[segment%uint64(len(st.mayBeVictim))] = true
+		st.sieve.add(segment)
 	}
 	i := st.from.pageOf(st.sweep.next)
 	st.next.pages = append(st.next.pages, pages[:i]...)

@@ -40,6 +40,8 @@ type draft struct {
 	low     []byte
 	hot     bool
 	merged  overlay
+	// baseSection is that of the last base.
+	baseSection engine.Section
 
 	payload, cutBuffer, labelBuffer []byte
 }
@@ -226,6 +228,7 @@ func (d *draft) rewrite(p page, base, delta block, m mover) {
 		} else {
 			d.add(at.key, at.payload)
 		}
+		d.job.Step()
 		if at == &keys.older { // A base deletes nothing.
 			keys.copyFollowing(&d.pending, moves)
 		}
@@ -263,10 +266,22 @@ func (d *draft) addPage(base block) {
 	if d.marked {
 		base.mark()
 	}
+	d.separateBases()
 	d.next.pages = append(d.next.pages, page{
 		low: d.low, base: d.writeBlock(d.bases, base, d.hot), locates: base.holds(payload.located),
 	})
 	d.job.Rest()
+}
+
+// separateBases comes before a base is written. A large section's bases end their segment, since the sections change at
+// different rates. The pages of old idempotency records never do, and would be copied each time that those beside them
+// had died.
+func (d *draft) separateBases() {
+	section := engine.SectionOf(d.low)
+	if section != d.baseSection && d.bases != d.deltas && d.bases.size >= d.space.store.tuning.largeBytes {
+		d.endSegment(d.bases)
+	}
+	d.baseSection = section
 }
 
 // finish makes the contents of the new segments durable, and the version ready to commit.

@@ -79,24 +79,21 @@ func isAmong(ranges []engine.Range, key []byte) bool {
 
 // readAheadIfCold has the kernel start reading all the blocks that the checkpoint will need and that are not in
 // memory. It would otherwise wait for a thousand of them one after another, on a disk that can read dozens at once.
-// That takes another pass over the changes, so it is done once at most, and not while reads find all in the kernel's
-// cache.
+// It is done once at most, and not while reads find all in the kernel's cache.
 func (c *checkpoint) readAheadIfCold(changes engine.Changes) {
 	v, gatherer := c.from, c.space.store.gatherer
 	if c.hasReadAhead || gatherer != nil && !gatherer.Missing() {
 		return
 	}
 	c.hasReadAhead = true
-	var end []byte // of the last page that was asked for
-	for key := range changes.Pairs {
+	for i, p := range v.pages {
 		c.job.Step()
-		if bytes.Compare(key, end) >= 0 {
-			i := v.pageOf(key)
-			v.prefetch(v.pages[i].delta)
-			end = v.span(i).End
-			if v.pages[i].locates {
-				v.prefetch(v.pages[i].base)
-			}
+		if changes.Touches != nil && !changes.Touches(v.span(i)) {
+			continue
+		}
+		v.prefetch(p.delta)
+		if p.locates {
+			v.prefetch(p.base)
 		}
 	}
 }
@@ -208,6 +205,7 @@ func (c *checkpoint) amend(base, delta, changes block) block {
 			c.releaseValue(overwritten)
 		}
 		c.delta.add(at.key, at.payload)
+		c.job.Step()
 		if at == &c.keys.older {
 			c.keys.copyFollowing(&c.delta, nil)
 		}
