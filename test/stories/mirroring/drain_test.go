@@ -132,3 +132,41 @@ func TestADrainStandsBackWhileAFollowersReadsQueue(t *testing.T) {
 		})
 	}
 }
+
+func TestANodeWithClientsSendsABacklogAtAPace(t *testing.T) {
+	const backlog = 24_000
+	for _, clientsWrite := range []bool{false, true} {
+		t.Run(fmt.Sprint(clientsWrite), func(t *testing.T) {
+			c := NewCluster(t, ManualFailover)
+			c.Create("acme", West)
+			c.Cut()
+			for i := range backlog {
+				c.Submit(West, Put("acme", "k", Noise(i, 100), ""))
+				c.Run(100 * time.Microsecond)
+			}
+			c.Run(2 * time.Second)
+			for _, n := range c.Nodes[West] {
+				n.ReadsQueue = clientsWrite
+			}
+			c.Heal()
+			leader, _ := c.LeaderOf(East, "acme")
+			runUntilReceived := func(entries uint64) time.Duration {
+				for deadline := c.Now() + 20*time.Second; c.Now() < deadline; c.Run(20 * time.Millisecond) {
+					if clientsWrite {
+						c.Submit(West, Put("acme", "k", "v", ""))
+					}
+					for s := range leader.Core.Replicas {
+						if s.ShardState().Inbox.End >= entries {
+							return c.Now()
+						}
+					}
+				}
+				t.Fatal("the backlog did not drain")
+				return 0
+			}
+			began := runUntilReceived(backlog / 5)
+			took := runUntilReceived(backlog) - began
+			Equal(c, fmt.Sprint("that the rest took over a second: ", took), took > time.Second, clientsWrite)
+		})
+	}
+}

@@ -32,6 +32,8 @@ const (
 	mostApplying = 0.5
 	// assuredSparePace is in cost a second. It is what a full cell gets, unless its clients queue.
 	assuredSparePace = 12_500
+	// To send an entry costs less than half of what it does to receive one.
+	sendsPerApplying = 2
 	// The share is at least what the node applies in shareTime. The least is one batch of the link.
 	shareTime       = 2500 * time.Microsecond
 	leastShare Cost = 64
@@ -85,6 +87,15 @@ func (c *Control) spareSpeed() float64 {
 // sparePace is in cost a second.
 func (c *Control) sparePace() float64 {
 	return (assuredSparePace + c.spareSpeed()*c.spareThreads()) / c.restraint
+}
+
+// SendingPace is how much of a backlog the node may read and send in a second, beyond what its clients write. A region
+// that has just returned has no clients of its own, and would take all that this node could give.
+func (c *Control) SendingPace() float64 {
+	if !c.hasClients() {
+		return math.Inf(1)
+	}
+	return max(assuredSparePace, sendsPerApplying*c.sparePace())
 }
 
 // share grows with the time that a round takes, so that the pace alone sets the rate.

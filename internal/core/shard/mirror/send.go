@@ -42,6 +42,8 @@ type sender struct {
 	tailSize int
 	fetching bool
 	fetched  []*shardpb.Batch
+	// bytesPerCost is that of the last entries that were fetched, or zero.
+	bytesPerCost int
 	// wanted is the size of a large batch that waits for room, and allotted is what is reserved for one that is being fetched. See largebatches.go.
 	wanted, allotted int
 	waiters          []waiter
@@ -236,15 +238,24 @@ func (s *stream) fetch() {
 		return
 	}
 	s.fetching = true
+	bytes := min(max(s.link.bytes(s.m.Now())/fetchesPerWindow, s.backlogWindow, fetchBytes), mostFetchBytes)
+	if wait := s.awaitSendingPace(bytes); wait > 0 {
+		s.m.After(wait, func() { s.fetchNow(bytes) })
+	} else {
+		s.fetchNow(bytes)
+	}
+}
+
+func (s *stream) fetchNow(bytes int) {
 	var batch *shardpb.Batch
 	attempt, first := s.attempt, s.next
-	bytes := min(max(s.link.bytes(s.m.Now())/fetchesPerWindow, s.backlogWindow, fetchBytes), mostFetchBytes)
 	s.mirror.readers.read(func() { batch = s.shard.ReadBatch(first, bytes) }, func() {
 		usable := batch != nil && s.flowing()
 		send := usable && attempt == s.attempt && first == s.next && s.hasTurnFor(largeBytes(batch.Entries))
 		if s.fetching, s.allotted = false, 0; !usable {
 			return
 		}
+		s.noteFetched(batch)
 		if send {
 			for s.next-first < uint64(len(batch.Entries)) {
 				s.fetched = append(s.fetched, s.launch(batch.Entries[s.next-first:], batch.StrandedBy))
