@@ -167,3 +167,11 @@ func (b Batch) Commit() {
 	l.committed = l.written
 	b.space.writeThrough()
 }
+
+// GetOrSize returns a value that is in a memtable or in the index, or else the size of its content.
+func (b Batch) GetOrSize(key []byte) (value []byte, contentBytes int) {
+	if value, decided := b.space.getUnsaved(written, key); decided {
+		return value, 0
+	}
+	return b.space.saved.GetOrSize(key)
+}

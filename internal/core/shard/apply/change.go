@@ -107,6 +107,9 @@ func Emptied[T any](list []T) []T {
 
 func (c *Change) storeRows() {
 	for _, t := range c.Drafts {
+		if skipsRows && t.Draft.Seq > 1 && t.Draft.Seq%64 != 0 {
+			continue
+		}
 		if key := append(c.scratchKey(schema.Tenants), t.Name...); t.Draft.Exists() {
 			c.Set(key, t.Draft.AppendTo(c.scratch()))
 		} else {

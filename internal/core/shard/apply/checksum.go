@@ -52,7 +52,7 @@ func (c *Change) noteLogged(offset uint64, entry []byte) {
 }
 
 func (c *Change) noteEdited(t *cache.TenantEntry) {
-	if !t.Edited && c.Trial == nil && c.Allows(release.Rolling) {
+	if !skipsRows && !t.Edited && c.Trial == nil && c.Allows(release.Rolling) {
 		t.Edited = true
 		c.Effects.edited = append(c.Effects.edited, t)
 	}

@@ -40,7 +40,11 @@ func (c *Change) keepIdempotencyRecord(tenant, key string, r keyspace.Idempotenc
 	}
 	h := c.hashKey(tenant, key)
 	under := keyspace.AppendKeyHash(c.scratchKey(schema.IdempotencyRecords), c.State.IdempotencyGeneration, h)
-	c.Set(under, r.AppendTo(c.scratch()))
+	if appendsKeys {
+		c.appendKey(h, r)
+	} else {
+		c.Set(under, r.AppendTo(c.scratch()))
+	}
 	c.BloomFilter.Add(c.State.IdempotencyGeneration, h)
 	if !c.State.GenerationUsed {
 		c.State.GenerationUsed, c.Restated = true, true

@@ -195,7 +195,9 @@ func lentString(b []byte) string { return unsafe.String(unsafe.SliceData(b), len
 
 func (w *window) wantTenant(name string) {
 	w.tenants = append(w.tenants, w.change.Tenants.WantSlot(name))
-	w.keys.WillSet(append(w.change.AppendStart(w.keyRoom[:0], schema.Tenants), name...))
+	if !skipsRows {
+		w.keys.WillSet(append(w.change.AppendStart(w.keyRoom[:0], schema.Tenants), name...))
+	}
 }
 
 func (w *window) wantRecord(tenant string, op []byte, read bool) {
@@ -211,6 +213,9 @@ func (w *window) wantIdempotencyRecord(tenant, key string, read bool) {
 	c, h := w.change, keyspace.HashKey(tenant, key)
 	c.ahead.hashes = append(c.ahead.hashes, hashedKey{tenant, key, h})
 	c.BloomFilter.Want(h, read)
+	if appendsKeys {
+		return
+	}
 	table := c.AppendStart(w.keyRoom[:0], schema.IdempotencyRecords)
 	w.keys.WillSet(keyspace.AppendKeyHash(table, c.State.IdempotencyGeneration, h))
 }

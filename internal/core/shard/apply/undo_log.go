@@ -55,7 +55,11 @@ func (w *waiting) count(u waitingUndo, sign int) {
 func (cm *committer) overwritten(c *Change, tenant string, ops []*pb.Op, lost []*shardpb.LostRecord) ([][]byte, *pb.Error) {
 	records, size := make([][]byte, len(ops)), 0
 	for i, op := range ops {
-		records[i] = cm.replaced(c, c.AppendRecord(c.keyRoom[:0], tenant, op.Key), i, lost)
+		if key := c.AppendRecord(c.keyRoom[:0], tenant, op.Key); putsBlind && op.IfMatch == nil {
+			records[i] = c.blindRecord(key)
+		} else {
+			records[i] = cm.replaced(c, key, i, lost)
+		}
 		size += c.CountRecord(records[i])
 		if size > limits.OverwrittenBytes {
 			return nil, pb.Errorf(pb.Code_CODE_TOO_LARGE,

@@ -42,6 +42,9 @@ type Workspace struct {
 
 	ahead lookahead
 
+	keyRun  []byte
+	keyRuns int
+
 	holes *replica.Holes // see damage_reassembled.go
 
 	auditing bool    // see rescue_owed.go

@@ -136,3 +136,6 @@ func Decompress(to []byte, d *Dictionary, compressed []byte) ([]byte, error) {
 	}
 	return longer, nil
 }
+
+// Header is the start of a compressed document of some size.
+func Header(size int) []byte { return binary.AppendUvarint([]byte{tagZstd}, uint64(size)) }

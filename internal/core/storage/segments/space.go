@@ -223,3 +223,17 @@ func (st *Store) remove(paths []string) (err error) {
 	}
 	return err
 }
+
+// GetOrSize reads no value from a file.
+func (s *Space) GetOrSize(key []byte) (value []byte, contentBytes int) {
+	v := s.pin()
+	defer v.Close()
+	switch p, _ := v.find(key); {
+	case p.deleted():
+		return nil, 0
+	case p.inline():
+		return p.value(), 0
+	default:
+		return nil, int(p.location().contentBytes)
+	}
+}
