@@ -22,7 +22,8 @@ import (
 
 // lone is a shard of one replica, with no mirror to keep from it what it must refuse by itself.
 type lone struct {
-	disk *memfs.FS
+	disk  *memfs.FS
+	cache kernelCache
 	*Shard
 	t     testing.TB
 	world *sim.World
@@ -43,10 +44,11 @@ func startLone(t testing.TB, region pb.Region, memoryBytes int64) *lone {
 
 func startLoneAt(t testing.TB, region pb.Region, memoryBytes int64, level release.Level) *lone {
 	l := &lone{t: t, world: sim.NewWorld(uint64(region)), disk: memfs.New()}
+	l.cache.FS = l.disk
 	at := machine.Peer{Site: machine.Site(region), Address: "a"}
 	m := l.world.Start("a", at, 0)
 	host, err := replica.Open(m, replica.Config{
-		FS: l.disk, Rebuild: rebuild.FromProposals, Dir: "data", Cluster: "test", MemoryBytes: memoryBytes,
+		FS: &l.cache, Rebuild: rebuild.FromProposals, Dir: "data", Cluster: "test", MemoryBytes: memoryBytes,
 		Resolve: func(string) (machine.Peer, bool) { return at, true },
 		NewStateMachine: func(g *replica.Group) replica.StateMachine {
 			l.Shard = New(m, g, unobserved{}, &compression.Library{}, &cache.TenantMemory{})

@@ -106,6 +106,7 @@ type Host struct {
 	lingering  []*Group // for a later one
 	cadence    cadence
 	lumps      lumps
+	proposed   proposedRounds
 	readBacks  readBackQueue
 	scans      keyScans
 

@@ -1,6 +1,10 @@
 package replica
 
 import (
+	"slices"
+
+	"go.etcd.io/raft/v3/raftpb"
+
 	"tidewell.dev/homeport/internal/core/raft/wal"
 	"tidewell.dev/homeport/internal/core/storage"
 	"tidewell.dev/homeport/internal/system/cpucache"
@@ -8,7 +12,7 @@ import (
 
 // Prefetcher is a StateMachine that can tell from a proposal what applying it will read.
 type Prefetcher interface {
-	// PrefetchProposal runs on a worker, and changes nothing.
+	// PrefetchProposal is safe from any goroutine, and changes nothing.
 	PrefetchProposal(p *storage.Prefetch, proposal []byte)
 	// ExpectProposal runs just before Apply, and is given the first proposals that will be offered to that, in order.
 	ExpectProposal(proposal []byte)
@@ -59,6 +63,60 @@ func (j *applyJob) prefetch(p *storage.Prefetch) {
 			return true
 		})
 	}
+}
+
+// A leader's clients wait while it applies, so there it should not wait for the disk at all. It knows its proposals for
+// as long as they take to replicate, which is longer than most reads take. So it prefetches each round meanwhile.
+
+// proposedRounds has copies of the proposals that have yet to be prefetched.
+type proposedRounds struct {
+	waiting []proposedEntry
+	bytes   int
+	running bool
+}
+
+type proposedEntry struct {
+	state Prefetcher
+	*raftpb.Entry
+}
+
+// noteProposed takes the data of an entry. It does nothing while reads are not waiting for the disk.
+func (pl *pipeline) noteProposed(data []byte) {
+	r := &pl.host.proposed
+	if !pl.host.ReadsDisk() || r.bytes+len(data) > prefetchedBytes {
+		return
+	}
+	if state, can := pl.state.(Prefetcher); can {
+		r.waiting = append(r.waiting, proposedEntry{state, &raftpb.Entry{Data: slices.Clone(data)}})
+		r.bytes += len(data)
+	}
+}
+
+// prefetchProposed follows a round, once that is on its way to the followers.
+func (h *Host) prefetchProposed() {
+	if h.proposed.running || len(h.proposed.waiting) == 0 {
+		return
+	}
+	entries := h.proposed.waiting
+	h.proposed = proposedRounds{running: true}
+	h.offLoop(func() error {
+		p := h.store.NewPrefetch()
+		if p == nil {
+			return nil
+		}
+		for _, e := range entries {
+			wal.YieldProposals(e.Entry, func(proposal []byte) bool {
+				e.state.PrefetchProposal(p, proposal)
+				return !p.Full()
+			})
+		}
+		p.Urgent = true
+		p.Run()
+		return nil
+	}, func(error) {
+		h.proposed.running = false
+		h.prefetchProposed()
+	})
 }
 
 // NewPrefetch is the store's. Safe from any goroutine.

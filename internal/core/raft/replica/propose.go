@@ -106,6 +106,7 @@ func (pl *pipeline) submitProposals() {
 		pl.expectMade(-l.need.Made) // Too little to follow further.
 	}
 	_ = pl.node.Propose(l.proposals)
+	pl.noteProposed(l.proposals)
 	l.need = Need{}
 	pl.touch()
 	l.proposals = l.proposals[:0]

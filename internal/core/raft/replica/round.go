@@ -126,4 +126,5 @@ func (h *Host) round() {
 	}
 	h.proposing = h.proposing[:0]
 	h.turn() // at once, or callers' events would come between
+	h.prefetchProposed()
 }

@@ -26,10 +26,13 @@ func SizeOf(keyBytes int, compressed []byte) keyspace.Size {
 func Growth(ops []*pb.Op, before [][]byte) (added keyspace.Size) {
 	counted := map[string]bool{}
 	for i, op := range slices.Backward(ops) { // Of several operations on one key, only the last has any effect.
-		if !counted[op.Key] {
+		if counted[op.Key] {
+			continue
+		}
+		added.Add(SizeOf(len(op.Key), op.Value))
+		added.Subtract(SizeOf(len(op.Key), keyspace.ParseRecord(before[i]).Compressed))
+		if i > 0 {
 			counted[op.Key] = true
-			added.Add(SizeOf(len(op.Key), op.Value))
-			added.Subtract(SizeOf(len(op.Key), keyspace.ParseRecord(before[i]).Compressed))
 		}
 	}
 	return added
