@@ -9,14 +9,17 @@ import (
 
 	"tidewell.dev/homeport/internal/core/storage/engine"
 	"tidewell.dev/homeport/internal/core/storage/segments"
+	"tidewell.dev/homeport/internal/selfcheck"
 	"tidewell.dev/homeport/internal/system/memory"
 	"tidewell.dev/homeport/internal/system/osfs"
 	"tidewell.dev/homeport/internal/system/pagecache"
 	"tidewell.dev/homeport/internal/system/usage"
+	"tidewell.dev/homeport/internal/vfs"
 )
 
 var (
 	shards = flag.Int("shards", 2, "how many of a full-size node's twelve shards BenchmarkNode holds")
+	diskMB = flag.Uint64("disk", 0, "the megabytes of disk that BenchmarkNode has for each shard (default: the real disk)")
 	churn  = flag.Float64("churn", 1, "how many writes BenchmarkNode measures for each record, after as many that it does not")
 )
 
@@ -37,12 +40,28 @@ type node struct {
 	store  *Store
 	shards []*shardTraffic
 	paced  bool
+	used   uint64 // of the disk, before the last checkpoint
+}
+
+// smallDisk reports the room that the flag gives, since that decides how much garbage is tolerated.
+type smallDisk struct {
+	vfs.FS
+	node *node
+}
+
+func (d smallDisk) GetDiskUsage(dir string) (vfs.DiskUsage, error) {
+	size := *diskMB * 1e6 * uint64(*shards)
+	if size == 0 {
+		return d.FS.GetDiskUsage(dir)
+	}
+	return vfs.DiskUsage{AvailBytes: size - min(size, d.node.used), TotalBytes: size}, nil
 }
 
 func startNode(b *testing.B) *node {
+	selfcheck.Suspend(b)
 	n := &node{B: b, dir: b.TempDir(), random: rand.New(rand.NewPCG(1, 1))}
 	e, err := segments.Open(engine.Config{
-		FS: pagecache.New(osfs.FS{}, memory.Ample), Dir: n.dir, Log: slog.Default(), NewJob: n.newJob,
+		FS: smallDisk{pagecache.New(osfs.FS{}, memory.Ample), n}, Dir: n.dir, Log: slog.Default(), NewJob: n.newJob,
 		MemoryBytes: int64(*shards * shardMemoryBytes), UnsavedBytes: int64(*shards * shardUnsavedBytes),
 		Labelled: func(key []byte) bool { return key[3] != 'k' },
 	})
@@ -51,7 +70,10 @@ func startNode(b *testing.B) *node {
 	n.store = NewStore(e, 64<<20, 1)
 	for id := range engine.SpaceID(*shards) {
 		s := &shardTraffic{TB: b, Space: n.store.Space(id), id: id, random: n.random, noise: make([]byte, 1<<10)}
-		s.around = func(checkpoint func()) { checkpoint() }
+		s.around = func(checkpoint func()) {
+			n.used = n.diskUsed()
+			checkpoint()
+		}
 		n.shards = append(n.shards, s)
 	}
 	n.measure("load", len(n.shards), recordsInShard, (*shardTraffic).load)
@@ -96,13 +118,16 @@ func (n *node) measure(name string, times, operationsEach int, work func(*shardT
 }
 
 func (n *node) reportDisk(name string) {
+	n.ReportMetric(float64(n.diskUsed())/float64(len(n.shards)*recordsInShard), name+"-B/record")
+}
+
+func (n *node) diskUsed() (size uint64) {
 	files, err := os.ReadDir(n.dir)
 	must(n, err)
-	var size int64
 	for _, file := range files {
 		info, err := file.Info()
 		must(n, err)
-		size += info.Size()
+		size += uint64(info.Size())
 	}
-	n.ReportMetric(float64(size)/float64(len(n.shards)*recordsInShard), name+"-B/record")
+	return size
 }
