@@ -47,7 +47,7 @@ var memoryMutants = []mutant{
 	},
 	{
 		"store: keep a page whose keys are all deleted",
-		[]edit{{"storage/segments/save.go", "rewrites || deletes && 2*", "rewrites || false && 2*"}},
+		[]edit{{"storage/segments/revise.go", "r.changes.holds(payload.deleted) && 2*", "false && 2*"}},
 		catcher{"internal/core/storage/segments", "TestAListOpensNoPagesThatWereEmptiedLittleByLittle"},
 	},
 }

@@ -68,7 +68,7 @@ var storeMutants = []mutant{
 	},
 	{
 		"store: compact a damaged value away",
-		[]edit{{"storage/segments/compact.go", "if !st.readable(err) {", "if _ = err; false {"}},
+		[]edit{{"storage/segments/compact.go", "} else if st.readable(err) {", "} else {"}},
 		storeFaults,
 	},
 	{
@@ -78,8 +78,10 @@ var storeMutants = []mutant{
 	},
 	oneEdit("store: copy a stretch of a block past a key that has changed",
 		"storage/segments/block.go", "suffix[0] < bound[matched]", "suffix[0] <= bound[matched]", churn),
-	oneEdit("store: copy a stretch of a block past a value that is to move",
-		"storage/segments/draft.go", "keys.copyFollowing(&d.pending, moves)", "_ = moves\nkeys.copyFollowing(&d.pending, nil)", churn),
+	oneEdit("store: have a sweep pass over values that are to move",
+		"storage/segments/sieve.go", "segment |= int(p[1]) << 7", "", churn),
+	oneEdit("store: leave a delta in a segment that is swept",
+		"storage/segments/compact.go", " && !r.needsBase && !needsDelta", " && !r.needsBase", churn),
 	oneEdit("store: have a leader's clients wait while it reads their old records",
 		"raft/replica/propose.go", "pl.noteProposed(l.proposals)", "",
 		catcher{"internal/core/shard", "TestALeaderReadsWhatAWriteReplacesBeforeThatIsCommitted"}),

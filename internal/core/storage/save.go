@@ -122,7 +122,14 @@ func (l *memtable) changes(keys []ref) engine.Changes {
 			}
 		}
 	}
-	return engine.Changes{Dropped: l.committed.dropped, Pairs: pairs, Bytes: l.committed.size, Cold: l.cold}
+	unasked := keys
+	touches := func(r engine.Range) bool {
+		unasked = unasked[l.keys.searchNear(unasked, r.Start, 1):]
+		return len(unasked) > 0 && r.Contains(l.keys.bytes(unasked[0]))
+	}
+	return engine.Changes{
+		Dropped: l.committed.dropped, Pairs: pairs, Touches: touches, Bytes: l.committed.size, Cold: l.cold,
+	}
 }
 
 // NewBuilder begins contents for Replace.

@@ -62,8 +62,10 @@ type Changes struct {
 	// Dropped are deleted before any of the Pairs is set. They are in order, and none touches the next.
 	Dropped []Range
 	// Pairs yields each changed key once and in order, with nil for the value of one that is deleted.
-	// Save must go through them all, and may do so more than once.
+	// Save must go through them all.
 	Pairs iter.Seq2[[]byte, []byte]
+	// Touches reports whether any of those keys lies in a range, and is asked of ranges in order. Nil says that one may.
+	Touches func(Range) bool
 	// Bytes is about how much memory the Pairs take.
 	Bytes int
 	// Cold are ranges whose values will probably not be read.

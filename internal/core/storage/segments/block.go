@@ -135,13 +135,13 @@ func (w *blockWriter) add(key []byte, p payload) {
 
 // addFollowing copies the entries that follow a cursor's, which has just been added. Most of a merge is such stretches,
 // and their bytes stay as they are until a run ends on either side. It stops before a key that may not be less than the
-// bound, if there is one, and before a payload that needs a closer look. The cursor is left at the last that it took.
-func (w *blockWriter) addFollowing(c *cursor, bound []byte, needsLook func(payload) bool) {
+// bound, if there is one. The cursor is left at the last that it took.
+func (w *blockWriter) addFollowing(c *cursor, bound []byte) {
 	matched, rest := engine.CommonPrefix(c.key, bound), c.rest
 	for w.inRun%runLength != 0 && len(rest) > 0 {
 		shared, suffix, p, after := decodeEntry(rest)
 		below := shared > matched || shared == matched && shared > 0 && suffix[0] < bound[matched]
-		if !below || needsLook != nil && needsLook(p) {
+		if !below {
 			break
 		}
 		c.key, c.payload, rest = withSuffix(c.key[:shared], suffix), p, after

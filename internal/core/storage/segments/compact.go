@@ -14,7 +14,7 @@ import (
 // indexPerStep is how many times its tuning.stepBytes a step may look through, since looking is cheaper than moving.
 const indexPerStep = 5
 
-// sweep empties some segments, by going through the index once and rewriting each page that points into them.
+// sweep empties some segments, by going through the index once and revising each page that points into them.
 // So segments need not hold keys, and the values that are moved come out in the order of their keys.
 //
 // Nothing new ever points into a victim, so checkpoints may come between the steps. A restart forgets the sweep,
@@ -132,13 +132,9 @@ func (sw *sweep) remaining(v *version) []uint64 {
 	return slices.DeleteFunc(slices.Sorted(maps.Keys(sw.victims)), func(number uint64) bool { return !v.has(number) })
 }
 
-// moves implements mover, as does move.
+// moves reports whether a value lies in a victim.
 func (st *step) moves(p payload) bool {
-	if !p.located() {
-		return false
-	}
-	segment := p.segment()
-	return st.mayBeVictim[segment%uint64(len(st.mayBeVictim))] && st.sweep.victims[segment]
+	return st.sieve.mayLocate(p) && p.located() && st.sweep.victims[p.location().segment]
 }
 
 // step is the part of a sweep that makes one version.
@@ -147,18 +143,16 @@ type step struct {
 	sweep *sweep
 	from  *version
 
-	looked                  int // bytes of the index
-	baseBuffer, deltaBuffer []byte
-	victims                 windows
-	// mayBeVictim spares most keys a lookup in a map.
-	mayBeVictim [1 << 10]bool
+	looked  int // bytes of the index
+	victims windows
+	sieve   sieve // of the victims
 }
 
 // run reports whether it reached the last page.
 func (st *step) run() (ended bool) {
 	pages, most := st.from.pages, st.space.store.tuning.stepBytes
 	for segment := range st.sweep.victims {
-		st.mayBeVictim[segment%uint64(len(st.mayBeVictim))] = true
+		st.sieve.add(segment)
 	}
 	i := st.from.pageOf(st.sweep.next)
 	st.next.pages = append(st.next.pages, pages[:i]...)
@@ -180,39 +174,62 @@ func (st *step) run() (ended bool) {
 
 // clear adds a page to the draft with nothing left in the victims but what cannot be read.
 func (st *step) clear(p page) {
-	sw := st.sweep
-	rewrites := st.underfull() || sw.victims[p.base.at.segment] || p.delta != nil && sw.victims[p.delta.at.segment]
-	var base block
-	delta, err := st.from.peek(p.delta, &st.deltaBuffer)
-	rewrites = rewrites || delta.holds(st.moves)
-	if err == nil && (rewrites || p.locates) {
-		base, err = st.from.peek(p.base, &st.baseBuffer)
+	victims := st.sweep.victims
+	r := revision{page: p, needsBase: st.underfull() || victims[p.base.at.segment], released: true}
+	needsDelta := p.delta != nil && victims[p.delta.at.segment]
+	var err error
+	r.delta, err = st.from.peek(p.delta, &st.deltaBuffer)
+	if err == nil && (r.needsBase || needsDelta || p.locates || r.delta.holds(st.moves)) {
+		r.base, err = st.from.peek(p.base, &st.baseBuffer)
 	}
-	st.looked += len(base) + len(delta)
-	cpucache.WantSlice(base)
-	if st.readable(err) && (rewrites || base.holds(st.moves)) {
-		st.rewrite(p, base, delta, st)
-	} else {
+	st.looked += len(r.base) + len(r.delta)
+	if !st.readable(err) {
 		st.keep(p)
+		return
 	}
+	r.changes = st.moveAll(r)
+	if r.changes == nil && !r.needsBase && !needsDelta {
+		st.keep(p)
+		return
+	}
+	r.needsBase = r.needsBase || r.outgrowsDelta()
+	st.amend(&r)
+	st.addRevised(r)
 }
 
-// move copies a value out of a victim. A damaged one stays, unless the victim is overdue.
-func (st *step) move(key []byte, p payload) payload {
+// moveAll copies a page's values out of the victims, and returns their new places.
+func (st *step) moveAll(r revision) block {
+	if !r.page.locates {
+		r.base = nil
+	}
+	cpucache.WantSlice(r.base)
+	keys := &st.keys
+	for keys.seek(r.base, r.delta, nil); keys.at != nil; keys.next() {
+		if st.moves(keys.at.payload) {
+			st.move(keys.at.key, keys.at.payload)
+		}
+		if keys.at == &keys.older {
+			keys.older.passOver(&st.sieve)
+		}
+	}
+	return st.changes.finish()
+}
+
+// move leaves a damaged value where it is, unless the victim is overdue.
+func (st *step) move(key []byte, p payload) {
 	if st.err != nil {
-		return p
+		return
 	}
 	st.job.Step()
-	value, err := st.victims.read(st.from, key, p.location(), false)
-	if d := engine.DamagedValue(err); d != nil && d.Lasting() && st.sweep.overdue[p.location().segment] {
+	at := p.location()
+	value, err := st.victims.read(st.from, key, at, false)
+	if d := engine.DamagedValue(err); d != nil && d.Lasting() && st.sweep.overdue[at.segment] {
 		st.releaseValue(p)
-		return st.storeDamaged(d)
+		st.changes.add(key, st.storeDamaged(d))
+	} else if st.readable(err) {
+		st.releaseValue(p)
+		st.changes.add(key, st.store(key, value))
 	}
-	if !st.readable(err) {
-		return p
-	}
-	st.releaseValue(p)
-	return st.store(key, value)
 }
 
 // readable reports whether a read succeeded. Damage does not end the step.

@@ -52,7 +52,7 @@ func (o *overlay) next() {
 }
 
 // copyFollowing is blockWriter.addFollowing, as far as the next key of the other block.
-func (o *overlay) copyFollowing(to *blockWriter, needsLook func(payload) bool) {
+func (o *overlay) copyFollowing(to *blockWriter) {
 	if o.hides {
 		o.older.next()
 		o.hides = false
@@ -65,7 +65,7 @@ func (o *overlay) copyFollowing(to *blockWriter, needsLook func(payload) bool) {
 	if other.valid {
 		bound = other.key
 	}
-	to.addFollowing(o.at, bound, needsLook)
+	to.addFollowing(o.at, bound)
 }
 
 func (o *overlay) choose() {

@@ -10,7 +10,7 @@
 //
 // A checkpoint of keys that are spread evenly touches nearly every page, and to rewrite them all would cost
 // several times what the values do. So a page is two blocks (block.go): a base, and a small delta that
-// overrides it. A checkpoint rewrites only the delta, until that has cost as much as a new base (save.go).
+// overrides it. A checkpoint rewrites only the delta, until that has cost as much as a new base (revise.go).
 // Blocks lie in segments too, and the most read are kept in memory (cache.go).
 //
 // Each change makes a draft of the next version in new segments (draft.go), and commits it by replacing the

@@ -39,7 +39,13 @@ type draft struct {
 	pending blockWriter
 	low     []byte
 	hot     bool
-	merged  overlay
+	// baseSection is that of the last base.
+	baseSection engine.Section
+
+	// These are for one page after another.
+	changes, amended        blockWriter
+	keys                    overlay
+	baseBuffer, deltaBuffer []byte
 
 	payload, cutBuffer, labelBuffer []byte
 }
@@ -200,41 +206,6 @@ func (d *draft) keep(p page) {
 	d.next.pages = append(d.next.pages, p)
 }
 
-// mover gives some values new places as their pages are rewritten.
-type mover interface {
-	moves(p payload) bool
-	move(key []byte, p payload) payload
-}
-
-// rewrite adds the keys of a page's blocks. The mover may be nil.
-func (d *draft) rewrite(p page, base, delta block, m mover) {
-	if d.pending.size() == 0 {
-		d.low, d.hot = p.low, false
-	}
-	d.hot = d.hot || p.base.resident() != nil
-	d.releaseBlock(p.base)
-	d.releaseBlock(p.delta)
-	var moves func(payload) bool
-	if m != nil {
-		moves = m.moves
-	}
-	keys := &d.merged
-	for keys.seek(base, delta, nil); keys.skipDeleted(); keys.next() {
-		at := keys.at
-		if m != nil && m.moves(at.payload) {
-			d.add(at.key, m.move(at.key, at.payload))
-		} else {
-			d.add(at.key, at.payload)
-		}
-		if at == &keys.older { // A base deletes nothing.
-			keys.copyFollowing(&d.pending, moves)
-		}
-	}
-	if !d.underfull() {
-		d.endPage()
-	}
-}
-
 // add adds a key to the pending page. When that is too large, two thirds of it are split off, so that both have room to
 // grow.
 func (d *draft) add(key []byte, p payload) {
@@ -263,6 +234,7 @@ func (d *draft) addPage(base block) {
 	if d.marked {
 		base.mark()
 	}
+	d.separateBases()
 	d.next.pages = append(d.next.pages, page{
 		low: d.low, base: d.writeBlock(d.bases, base, d.hot), locates: base.holds(payload.located),
 	})

@@ -41,12 +41,6 @@ func (p payload) location() location {
 	return at
 }
 
-// segment is that of the location.
-func (p payload) segment() uint64 {
-	segment, _ := binary.Uvarint(p)
-	return segment
-}
-
 func appendLocated(b []byte, at location, labelBytes int) payload {
 	b = appendNumbers(at.appendTo(b), uint64(labelBytes))
 	if at.contentBytes != 0 {

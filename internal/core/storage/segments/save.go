@@ -18,9 +18,7 @@ type checkpoint struct {
 	wasMarked    bool
 	hasReadAhead bool
 
-	changes, survivors, delta blockWriter
-	keys                      overlay
-	baseBuffer, deltaBuffer   []byte
+	survivors blockWriter
 }
 
 // Save makes changes atomically and durably.
@@ -79,24 +77,21 @@ func isAmong(ranges []engine.Range, key []byte) bool {
 
 // readAheadIfCold has the kernel start reading all the blocks that the checkpoint will need and that are not in
 // memory. It would otherwise wait for a thousand of them one after another, on a disk that can read dozens at once.
-// That takes another pass over the changes, so it is done once at most, and not while reads find all in the kernel's
-// cache.
+// It is done once at most, and not while reads find all in the kernel's cache.
 func (c *checkpoint) readAheadIfCold(changes engine.Changes) {
 	v, gatherer := c.from, c.space.store.gatherer
 	if c.hasReadAhead || gatherer != nil && !gatherer.Missing() {
 		return
 	}
 	c.hasReadAhead = true
-	var end []byte // of the last page that was asked for
-	for key := range changes.Pairs {
+	for i, p := range v.pages {
 		c.job.Step()
-		if bytes.Compare(key, end) >= 0 {
-			i := v.pageOf(key)
-			v.prefetch(v.pages[i].delta)
-			end = v.span(i).End
-			if v.pages[i].locates {
-				v.prefetch(v.pages[i].base)
-			}
+		if changes.Touches != nil && !changes.Touches(v.span(i)) {
+			continue
+		}
+		v.prefetch(p.delta)
+		if p.locates {
+			v.prefetch(p.base)
 		}
 	}
 }
@@ -111,51 +106,38 @@ func (v *version) prefetch(h *handle) {
 }
 
 // revise adds a page to the draft, with the changes that have been gathered for it.
-//
-// It writes a new delta as long as all the page's deltas together have cost less than its base. Nobody knows how
-// much a page will be changed, but by that rule it never costs more than twice what foresight would have.
 func (c *checkpoint) revise(index int) {
-	p, changes := c.from.pages[index], c.changes.finish()
+	r := revision{page: c.from.pages[index], changes: c.changes.finish()}
 	drops := c.dropsFrom(c.from.span(index))
-	rewrites := drops || p.base == nil || (c.underfull() || c.marked != c.wasMarked) && c.readable(p)
-	if changes == nil && !rewrites {
-		c.keep(p)
+	r.needsBase = drops || r.page.base == nil || (c.underfull() || c.marked != c.wasMarked) && c.readable(r.page)
+	if r.changes == nil && !r.needsBase {
+		c.keep(r.page)
 		return
 	}
-	delta, err := c.from.peek(p.delta, &c.deltaBuffer)
+	var err error
+	r.delta, err = c.from.peek(r.page.delta, &c.deltaBuffer)
 	c.check(err)
-	rewrites = rewrites || int(p.spent)+len(delta)+len(changes) >= int(p.base.at.size)
+	r.needsBase = r.needsBase || r.outgrowsDelta()
 
 	// A base whose values are all inline has none to release. So pages of idempotency records are seldom read.
-	var base block
-	deletes := changes.holds(payload.deleted)
-	if rewrites || p.locates || deletes {
-		base, err = c.from.peek(p.base, &c.baseBuffer)
+	if r.needsBase || r.page.locates || r.changes.holds(payload.deleted) {
+		r.base, err = c.from.peek(r.page.base, &c.baseBuffer)
 		c.check(err)
 	}
 	if c.err != nil {
 		return
 	}
 	// To search a block for a few keys is to wait for most of its lines, one after another.
-	cpucache.WantSlice(delta)
-	cpucache.WantSlice(base)
+	cpucache.WantSlice(r.delta)
+	cpucache.WantSlice(r.base)
 	if drops {
-		base, delta = c.drop(base, delta), nil
+		r.base, r.delta = c.drop(r.base, r.delta), nil
 	}
-	// A deletion is shorter than the entry that it hides, so a page that has lost all its keys would never reach the
-	// rule above. It would count as live for ever, and every list would have to go through it.
-	located := base
-	if !p.locates {
-		located = nil
+	c.amend(&r)
+	if r.needsBase {
+		r.page.low = c.boundAfterDrops(r.page.low, r.base, r.delta)
 	}
-	if delta = c.amend(located, delta, changes); rewrites || deletes && 2*delta.deletions() > (base.runs()-1)*runLength {
-		p.low = c.boundAfterDrops(p.low, base, delta)
-		c.rewrite(p, base, delta, nil)
-	} else {
-		c.releaseBlock(p.delta)
-		p.delta, p.spent = c.writeBlock(c.deltas, delta, p.base.resident() != nil || p.delta.resident() != nil), p.spent+uint32(len(delta))
-		c.keep(p)
-	}
+	c.addRevised(r)
 	c.job.Rest()
 }
 
@@ -194,23 +176,4 @@ func (c *checkpoint) drop(base, delta block) block {
 		}
 	}
 	return c.survivors.finish()
-}
-
-// amend returns a delta with the changes in it, and releases the values that they overwrite. If the delta
-// has a key, then the base's value for that key was released when the delta first got it.
-func (c *checkpoint) amend(base, delta, changes block) block {
-	for c.keys.seek(delta, changes, nil); c.keys.at != nil; c.keys.next() {
-		at := c.keys.at
-		if c.keys.hides {
-			c.releaseValue(c.keys.older.payload)
-		} else if at == &c.keys.newer && base != nil {
-			overwritten, _ := base.find(at.key)
-			c.releaseValue(overwritten)
-		}
-		c.delta.add(at.key, at.payload)
-		if at == &c.keys.older {
-			c.keys.copyFollowing(&c.delta, nil)
-		}
-	}
-	return c.delta.finish()
 }

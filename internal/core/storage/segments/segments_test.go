@@ -240,6 +240,32 @@ func TestCompactionDoesNotGiveDamageANewChecksum(t *testing.T) {
 	}
 }
 
+func TestASweepThatMovesFewValuesLeavesMostBases(t *testing.T) {
+	s := newSubject(t, 1, memfs.New())
+	const keys, apart = 20_000, 50
+	value := make([]byte, 200)
+	s.must(s.space.Save(everyNth(0, keys, 1, value)))
+	s.must(s.space.Save(everyNth(0, keys, apart, value)))
+	before := s.space.current.Load()
+	moved, err := before.find([]byte("kesr00000000"))
+	s.must(err)
+	victim := moved.location().segment
+
+	s.space.sweep = &sweep{victims: map[uint64]bool{victim: true}}
+	for s.space.sweep != nil {
+		s.must(s.space.compact(s.store.conditions()))
+	}
+	after, kept := s.space.current.Load(), 0
+	for _, p := range after.pages {
+		if p.base == before.pages[before.pageOf(p.low)].base {
+			kept++
+		}
+	}
+	if after.has(victim) || kept < len(before.pages)*9/10 {
+		t.Errorf("%d of %d bases were kept; the victim is still there: %t", kept, len(before.pages), after.has(victim))
+	}
+}
+
 func TestALogIsNeverCopied(t *testing.T) {
 	s := newSubject(t, 1, memfs.New())
 	const runs, runBytes, kept = 40, 1000, 10
