@@ -2,6 +2,8 @@ package mutants
 
 var storeFaults = catcher{"internal/core/storage/segments", "TestFaults"}
 
+var families = catcher{"internal/core/storage", "TestAScanFindsItsFamilyAmongKeysThatAreOutOfOrder"}
+
 var churn = catcher{"internal/core/storage/segments", "TestChurnAndCompactionKeepEveryKeyAndCountEveryByte"}
 
 // storeMutants are in the files that hold the replicas' keys, which P1 and P6 rest on.
@@ -82,6 +84,10 @@ var storeMutants = []mutant{
 		"storage/segments/draft.go", "keys.copyFollowing(&d.pending, moves)", "_ = moves\nkeys.copyFollowing(&d.pending, nil)", churn),
 	oneEdit("store: have a sweep pass over values that are to move",
 		"storage/segments/sieve.go", "segment |= int(p[1]) << 7", "", churn),
+	oneEdit("store: take a scan of several tenants for one of the first",
+		"storage/families.go", "if !bytes.HasPrefix(r.End, family) {", "if false {", families),
+	oneEdit("store: keep the families of keys that have been sorted",
+		"storage/order.go", "o.families = o.families[:0]", "", families),
 	oneEdit("store: have a leader's clients wait while it reads their old records",
 		"raft/replica/propose.go", "pl.noteProposed(l.proposals)", "",
 		catcher{"internal/core/shard", "TestALeaderReadsWhatAWriteReplacesBeforeThatIsCommitted"}),

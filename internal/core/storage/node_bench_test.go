@@ -102,6 +102,13 @@ func (n *node) serve(from skew) {
 	n.repeat(500_000*len(n.shards), get)
 	n.measure("get", 1_000_000, 1, get)
 	n.measure("list", 50_000, 1, func(s *shardTraffic) { s.list(s.draw(from), forward) })
+	// At the peak a follower serves one list for every eight writes that it applies.
+	n.measure("write-beside-lists", n.churnBatches()/8, writesPerBatch, func(s *shardTraffic) {
+		overwrite(s)
+		if s.writes%8 == 0 {
+			s.list(s.draw(from), forward)
+		}
+	})
 	n.measure("list-back", 50_000, 1, func(s *shardTraffic) { s.list(s.draw(from), backward) })
 }
 

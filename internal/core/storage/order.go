@@ -18,6 +18,8 @@ type order struct {
 	section engine.Section
 	sorted  []ref // added to or replaced, never changed
 	fresh   []ref // the rest, as they came
+	// families has a hash for each of the first fresh keys (families.go). The memtable's lock for sorting guards it.
+	families []uint16
 }
 
 // ordersOf returns the orders of the sections from one to another, and the place of the first among all.
@@ -86,7 +88,7 @@ func (s *Space) appendCursors(to []cursor, l *memtable, way direction, r engine.
 	for _, o := range orders {
 		now, keys := s.copyOrder(l, o)
 		if len(now.fresh) > mostFresh {
-			now, keys = s.sort(l, o)
+			now, keys = s.shorten(l, o, r)
 		}
 		c := now.within(&keys, way, r)
 		c.of = l
@@ -100,18 +102,26 @@ func (s *Space) appendCursors(to []cursor, l *memtable, way direction, r engine.
 func (s *Space) copyOrder(l *memtable, o *order) (order, arena) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return *o, l.keys
+	return order{sorted: o.sorted, fresh: o.fresh}, l.keys
 }
 
-// sort is copyOrder for an order that should have few fresh keys. The writer goes on meanwhile.
-func (s *Space) sort(l *memtable, o *order) (order, arena) {
+// shorten is copyOrder for a scan of a range, which should have few fresh keys to look through. It leaves out those of
+// other families, or else sorts them all. The writer goes on meanwhile.
+func (s *Space) shorten(l *memtable, o *order, r engine.Range) (order, arena) {
 	l.sorting.Lock()
 	defer l.sorting.Unlock()
 	was, keys := s.copyOrder(l, o)
 	if len(was.fresh) <= mostFresh {
 		return was, keys
 	}
+	if family := familyOfAll(r); family != nil && len(was.fresh) <= mostPicked {
+		picked := l.pick(o, was.fresh, &keys, family)
+		if len(picked) <= mostFresh {
+			return order{sorted: was.sorted, fresh: picked}, keys
+		}
+	}
 	sorted := was.all(&keys, &engine.Job{})
+	o.families = o.families[:0]
 
 	s.mu.Lock()
 	defer s.mu.Unlock()
