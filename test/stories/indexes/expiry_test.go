@@ -264,11 +264,14 @@ func TestExpiryFreesAFullDisk(t *testing.T) {
 	const total = 64 << 20
 	c := withCarts(t)
 	c.UseSmallDisks(total)
-	manyCarts(c, 2, 10*time.Second)
+	until := c.Today().Add(5 * time.Minute)
+	manyCarts(c, 2, until.Sub(c.Today()))
 	c.Checkpoint()
+	c.Run(until.Sub(c.Today()) - 5*time.Second)
 	c.FillDisks(East, total, total/50)
 	c.Run(2 * time.Second)
 	c.Expect(pb.Code_CODE_DISK_FULL, East, cart(c, "more", 0))
+	Equal(c, "the records", c.Tenant(East, "acme").Records, 1000)
 	wantHeld(c, East, "")
 }
 
