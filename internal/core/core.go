@@ -82,6 +82,8 @@ type Config struct {
 
 	Traffic    func() *pb.NodeTraffic
 	Mismatches func() []string
+	// ReadsQueue is as in replica.Config.
+	ReadsQueue func() bool
 }
 
 // Core is a running node, less its listeners.
@@ -147,6 +149,7 @@ func Start(m machine.Machine, c Config) (*Core, error) {
 		FS: c.FS, Dir: c.Dir, Cluster: c.Cluster, Shards: c.Shards, MemoryBytes: c.MemoryBytes, JobBytes: c.HandoverBytes,
 		Resolve: d.Resolve, Handicap: handicap, Watermark: c.Watermark, VouchAfter: c.VouchAfter, NewJob: c.NewJob,
 		MoreHotBytes: c.MoreHotBytes, NewestLevel: c.NewestLevel, AtLevel: c.AtLevel, NeedsSteadyLead: r.NeedsSteadyLead,
+		ReadsQueue:     c.ReadsQueue,
 		RemoteReplicas: link.RemoteReplicas, Recall: rebuild.Recall, Unsent: link.Unsent,
 		Rebuild: rebuild.FromProposals, Scavenge: rebuild.Scavenge, Splice: rebuild.Splice, Adjoins: rebuild.Adjoins,
 		Labelled: salvage.NeedsLabel, ContentBytes: shard.DocumentBytes,

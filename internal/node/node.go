@@ -116,6 +116,7 @@ func (n *node) startCore(p *process.Process) (*core.Core, error) {
 		Lease: lease.Length(c.Lease), NameIsNew: c.NameIsNew, AllWereDown: c.AllWereDown,
 		LogRetention: c.givenLogRetention(), LogBudgetBytes: uint64(c.LogBudget), DefaultMaxBytes: uint64(c.DefaultQuota),
 		Version: release.Version(), AtLevel: p.RequireLevel, Mismatches: p.Mismatches, Traffic: n.traffic.read,
+		ReadsQueue: n.traffic.readsQueue,
 	})
 }
 

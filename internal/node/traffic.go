@@ -19,3 +19,8 @@ func (t *traffic) read() *pb.NodeTraffic {
 	line.CpuSeconds, line.MemoryBytes = usage.CPU().Seconds(), usage.PeakMemoryBytes()
 	return line
 }
+
+func (t *traffic) readsQueue() bool {
+	server := t.server.Load()
+	return server != nil && server.ReadsQueue()
+}

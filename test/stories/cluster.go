@@ -53,7 +53,9 @@ type Node struct {
 	Machine   *sim.Machine
 	// fault, if set at a start, sees each operation on the disk, and may fail it.
 	Fault func(errorfs.Op) error
-	Core  *core.Core
+	// ReadsQueue is what its gate would say.
+	ReadsQueue bool
+	Core       *core.Core
 	past
 }
 
@@ -117,6 +119,7 @@ func (c *Cluster) StartNode(region pb.Region, n *Node, disk *memfs.FS) {
 		config.Founders = append(config.Founders, n.Name+"="+n.Peer.Address)
 		config.Remote = append(config.Remote, c.Nodes[region.Other()][i].Peer.Address)
 	}
+	config.ReadsQueue = func() bool { return n.ReadsQueue }
 	config.Traffic = func() *pb.NodeTraffic { return &pb.NodeTraffic{Node: n.Name} }
 	config.Watermark = n.Watermark[:]
 	var err error

@@ -237,6 +237,9 @@ func (s *Server) Traffic() *pb.NodeTraffic {
 	return traffic
 }
 
+// ReadsQueue is the gate's.
+func (s *Server) ReadsQueue() bool { return s.gate.ReadsQueue() }
+
 // readsAtOnce is how many reads may have a slot at the gate. Four to a processor keep a disk busy.
 func (c *Config) readsAtOnce(processors int) int {
 	return max(2, min(4*processors, c.MemoryBytes/readBytes))

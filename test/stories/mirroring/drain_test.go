@@ -26,7 +26,7 @@ func TestADrainIsCountedAcrossAChangeOfLeader(t *testing.T) {
 			c := NewCluster(t, ManualFailover)
 			c.Create("acme", West)
 			c.Cut()
-			for i := range 250 {
+			for i := range 1000 {
 				c.Must(West, Put("acme", fmt.Sprint(i), Noise(i, 24<<10), ""))
 			}
 			for _, n := range c.Nodes[West] {
@@ -100,4 +100,35 @@ func TestShardsDrainOneAfterAnotherAndNoneFallsFurtherBehind(t *testing.T) {
 		}
 	}
 	t.Fatal("no shard caught up")
+}
+
+func TestADrainStandsBackWhileAFollowersReadsQueue(t *testing.T) {
+	const backlog = 12_000
+	for _, readsQueue := range []bool{false, true} {
+		t.Run(fmt.Sprint(readsQueue), func(t *testing.T) {
+			c := NewCluster(t, ManualFailover)
+			c.Create("acme", West)
+			follower := c.Nodes[East][2]
+			follower.ReadsQueue = readsQueue
+			c.Cut()
+			for i := range backlog {
+				c.Submit(West, Put("acme", "k", Noise(i, 100), ""))
+				c.Run(250 * time.Microsecond)
+			}
+			c.Run(2 * time.Second)
+			c.Heal()
+			received := func() (entries uint64) {
+				for s := range follower.Core.Replicas {
+					Equal(c, "that the node leads", s.Status().Leading, false)
+					entries += s.ShardState().Inbox.End
+				}
+				return entries
+			}
+			c.RunUntil(10*time.Second, func() bool { return received() > 100 })
+			c.Run(2 * time.Second)
+			Equal(c, "that the drain is still under way", received() < backlog, readsQueue)
+			c.Run(10 * time.Second)
+			Equal(c, "that it has ended", received() >= backlog, true)
+		})
+	}
 }

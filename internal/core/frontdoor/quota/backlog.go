@@ -12,6 +12,8 @@ const (
 	// A burst has all arrived within burstTime. The Go client spreads its retries over a second and a half.
 	burstTime    = 2 * time.Second
 	samplePeriod = 500 * time.Millisecond
+	// standingTime is longer than a queue lasts on a node that keeps up, and leaves most of burstTime to make room.
+	standingTime = 250 * time.Millisecond
 	// An overload is over when nothing has waited for calmTime. Shedding empties a queue for a moment too, and
 	// if that counted, a flood would be taken for a new burst every two seconds.
 	calmTime = 500 * time.Millisecond
@@ -44,6 +46,11 @@ func (b *Backlog) Observe(length int, now machine.Instant) {
 		b.sampled, b.length = now, length
 	}
 	b.stood = now
+}
+
+// Stands reports whether work has been waiting without a break for a while. That comes before any overload.
+func (b *Backlog) Stands(now machine.Instant) bool {
+	return b.standing && now.Sub(b.since) >= standingTime && now.Sub(b.stood) < standingTime
 }
 
 // Overloaded reports whether work should be shed rather than kept waiting.

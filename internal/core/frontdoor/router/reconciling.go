@@ -1,6 +1,7 @@
 package router
 
 import (
+	"tidewell.dev/homeport/internal/core/raft/admission"
 	"tidewell.dev/homeport/internal/core/shard"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 	pb "tidewell.dev/homeport/proto/homeportv1"
@@ -16,13 +17,14 @@ const (
 // admitReplayStep proposes a step of a bulk replay when there is capacity to spare, so that it yields to clients.
 func (w *writer) admitReplayStep(j *job, s *shard.Shard) {
 	turns := w.admission.Spare
-	await := turns.Await
+	// Only the shard that would finish last needs steps so long. Shorter ones keep clients waiting less.
+	await, parts := turns.Await, admission.Cost(2)
 	if w.local.hasMostOpen(s) {
-		await = turns.AwaitAhead
+		await, parts = turns.AwaitAhead, 1
 	}
 	await(func() {
 		if !j.answered() && w.mayReplay(j, s) {
-			cost := min(turns.Room(), replayCost*mostStepItems)
+			cost := min(turns.Room()/parts, replayCost*mostStepItems)
 			j.stepItems = uint32(cost / replayCost)
 			turns.Begin(cost)
 			w.propose(j, s, func(r shard.Result) { turns.End(cost, r.Took) })

@@ -21,6 +21,7 @@ type node struct {
 	// The fullest node of the cell has two cores. It spends otherCores on reads, and costFactor times what the pipeline does.
 	otherCores float64
 	busy       time.Duration // lately
+	readsQueue bool
 }
 
 const costFactor = 2
@@ -37,6 +38,9 @@ func newNode() *node {
 	machine.Every(n.m, period, func() {
 		spare := max(0, 2-n.otherCores-costFactor*float64(n.busy)/float64(period))
 		n.conditions.SpareCores, n.busy = (n.conditions.SpareCores+spare)/2, 0
+		if n.readsQueue {
+			n.conditions.SpareCores = -1
+		}
 	})
 	return n
 }
@@ -330,7 +334,7 @@ func TestAWriteWaitsBehindOneShareOfADrainAtMost(t *testing.T) {
 	}
 }
 
-func TestADrainTakesAboutHalfOfWhatClientsLeaveHoweverLongARoundTakes(t *testing.T) {
+func TestADrainLeavesOverHalfOfWhatClientsLeaveHoweverLongARoundTakes(t *testing.T) {
 	for _, round := range []time.Duration{2 * time.Millisecond, 10 * time.Millisecond, 30 * time.Millisecond} {
 		for _, left := range []float64{0.4, 1, 1.6} {
 			n := newNode()
@@ -338,7 +342,7 @@ func TestADrainTakesAboutHalfOfWhatClientsLeaveHoweverLongARoundTakes(t *testing
 			n.offer("t", 1000, capacity/10, 1)
 			drain := n.drain()
 			n.settle(drain)
-			if took := costFactor * float64(drain.served()) * n.perUnit.Seconds(); took < 0.4*left || took > 0.6*left {
+			if took := costFactor * float64(drain.served()) * n.perUnit.Seconds(); took < 0.2*left || took > 0.45*left {
 				t.Errorf("with rounds of %v it took %.2f of the %.1f cores that were left", round, took, left)
 			}
 		}
@@ -352,6 +356,62 @@ func TestADrainInAFullCellGoesOnSlowly(t *testing.T) {
 	drain := n.drain()
 	if n.settle(drain); drain.served() < assuredSparePace*9/10 || drain.served() > assuredSparePace*11/10 {
 		t.Errorf("it drained %d a second", drain.served())
+	}
+}
+
+func TestADrainStandsBackWhileReadsQueueAndThenGoesOn(t *testing.T) {
+	n := newNode()
+	n.perUnit, n.otherCores = 3*time.Microsecond, 2
+	drain := n.drain()
+	n.readsQueue = true
+	const slowest = assuredSparePace / hardestRestraint
+	if n.settle(drain); drain.served() < slowest*9/10 || drain.served() > slowest*11/10 {
+		t.Errorf("it drained %d a second", drain.served())
+	}
+	n.readsQueue, n.conditions.SpareCores = false, 0
+	n.world.Run(2 * restraintHalfLife)
+	if n.settle(drain); drain.served() < assuredSparePace {
+		t.Errorf("afterwards it drained %d a second", drain.served())
+	}
+}
+
+func TestADrainStandsBackBeforeWritesAreShed(t *testing.T) {
+	n := newNode()
+	others := n.offer("t", 5000, capacity*9/10, 1)
+	n.settle(others)
+	n.drain()
+	if n.settle(others); others.shed > 0 || others.served() < capacity*88/100 {
+		t.Errorf("it served %d a second, and shed %d", others.served(), others.shed)
+	}
+}
+
+// The steps of a replay are cut to the room, and each shard has one under way.
+func TestStepsAreShortAndKeepThePaceHoweverLongARoundTakes(t *testing.T) {
+	for _, round := range []time.Duration{4 * time.Millisecond, 30 * time.Millisecond} {
+		n := newNode()
+		n.perUnit, n.roundTrip = 15*time.Microsecond, round
+		n.offer("t", 1000, capacity/40, 1)
+		n.settle()
+		var done, largest Cost
+		var step func()
+		step = func() {
+			cost := n.Spare.Room()
+			n.Spare.Begin(cost)
+			n.work(cost, func() {
+				done, largest = done+cost, max(largest, cost)
+				n.Spare.End(cost, time.Duration(cost)*n.perUnit)
+				n.Spare.Await(step)
+			})
+		}
+		for range 8 {
+			n.Spare.Await(step)
+		}
+		n.settle()
+		done, largest = 0, 0
+		n.world.Run(time.Second)
+		if took := time.Duration(largest) * n.perUnit; done < assuredSparePace || took > round*3/4 {
+			t.Errorf("with rounds of %v it did %d a second, in steps of up to %v", round, done, took)
+		}
 	}
 }
 

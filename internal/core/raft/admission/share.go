@@ -1,6 +1,9 @@
 package admission
 
-import "time"
+import (
+	"math"
+	"time"
+)
 
 // While clients write, what can wait is bounded by the processor time that they leave on the fullest node of the cell.
 // That is mostly a follower, since followers serve the reads. It has two bounds, and each is a little that is assured
@@ -12,21 +15,28 @@ import "time"
 // So it is a thin stream, of which a client's write meets one piece. Work that can be cut to any size is cut to a part
 // of what a write takes anyway.
 //
-// Its own work makes less spare, so it settles where it takes about as much as it leaves idle. Nothing is compared with
-// a usual latency, so nothing that has happened earlier can hold it back.
+// Its own work makes less spare, so it settles where it takes a little less than it leaves idle. Nothing is compared
+// with a usual latency. But a queue of clients' requests that never empties will end in refusals, so while some node
+// of the cell has one, both bounds shrink, what is assured included.
 const (
-	// It may spend partOfSpare of the cores that are to spare on applying. With the log, the link and checkpoints it
-	// then takes about all of them, were they to stay spare.
-	partOfSpare = 0.5
+	// It may spend partOfSpare of the cores that are to spare on applying. With the log, the link, checkpoints and
+	// compaction it then takes about all of them, were they to stay spare.
+	partOfSpare = 0.25
+	// unusableCores are idle even on a full machine, between its threads' turns.
+	unusableCores = 0.25
+	// While clients queue the bounds halve at each review, down to one part in hardestRestraint. They then take
+	// restraintHalfLife to double.
+	hardestRestraint  = 8
+	restraintHalfLife = 2 * time.Second
 	// mostApplying is in threads. Clients' writes queue behind it for the loop and for their shard, whatever is idle.
 	mostApplying = 0.5
-	// assuredSparePace is in cost a second. It is what a full cell gets, if its rounds are short enough.
+	// assuredSparePace is in cost a second. It is what a full cell gets, unless its clients queue.
 	assuredSparePace = 12_500
-	// The assured share is what the node applies in shareTime. The least is one batch of the link.
+	// The share is at least what the node applies in shareTime. The least is one batch of the link.
 	shareTime       = 2500 * time.Microsecond
 	leastShare Cost = 64
-	// The part of a share that spare cores pay for lasts so many of clients' writes. A piece takes as long as one of those,
-	// and is then applied, and the next may wait for a round.
+	// It keeps the pace for the time of so many of clients' writes. A piece takes as long as one of those, and is then
+	// applied, and the next may wait for a round.
 	roundsInShare = 2
 	// A piece is applied in one part in piecesInRound of the time that a client's write takes.
 	piecesInRound = 2
@@ -50,7 +60,18 @@ const (
 func (c *Control) appliedIn(d time.Duration) Cost { return max(leastShare, Cost(c.speed*d.Seconds())) }
 
 // spareThreads is how many may apply what can wait, beyond what is assured.
-func (c *Control) spareThreads() float64 { return min(partOfSpare*c.spareCores, mostApplying) }
+func (c *Control) spareThreads() float64 {
+	return min(partOfSpare*max(0, c.spareCores-unusableCores), mostApplying)
+}
+
+// reviewRestraint ends a period.
+func (c *Control) reviewRestraint(clientsQueue bool, elapsed time.Duration) {
+	if clientsQueue {
+		c.restraint = min(2*c.restraint, hardestRestraint)
+	} else {
+		c.restraint = max(1, c.restraint/math.Exp2(elapsed.Seconds()/restraintHalfLife.Seconds()))
+	}
+}
 
 // spareSpeed is how much of what can wait one thread applies in a second. It is not the node's average, once it is known.
 // A client's write reads the record that it replaces, perhaps from the disk, and an entry of a backlog reads nothing.
@@ -61,11 +82,15 @@ func (c *Control) spareSpeed() float64 {
 	return c.speed
 }
 
-// share grows with the time that a round takes, but only where cores are to spare. Otherwise a long round is a sign of
-// full machines.
+// sparePace is in cost a second.
+func (c *Control) sparePace() float64 {
+	return (assuredSparePace + c.spareSpeed()*c.spareThreads()) / c.restraint
+}
+
+// share grows with the time that a round takes, so that the pace alone sets the rate.
 func (c *Control) share() Cost {
-	seconds := shareTime.Seconds() + c.spareThreads()*roundsInShare*c.round().Seconds()
-	return min(max(leastShare, Cost(c.spareSpeed()*seconds)), c.mostShare())
+	share := max(c.sparePace()*roundsInShare*c.round().Seconds(), c.spareSpeed()*shareTime.Seconds()/c.restraint)
+	return min(max(leastShare, Cost(share)), c.mostShare())
 }
 
 // round is the time that a client's write takes, unless that is so long that it must have stalled.
@@ -76,10 +101,9 @@ func (c *Control) mostShare() Cost { return max(unprovenShare, c.window) }
 // space follows the start of a piece of work, and puts off the next by the time that it is worth. Time that was lost in
 // waiting for a round may be made up.
 func (l *TurnQueue) space(cost Cost) {
-	if c := l.control; c.clientsWrite() {
-		pace := assuredSparePace + c.spareSpeed()*c.spareThreads()
+	if c := l.control; c.hasClients() {
 		due := max(l.notBefore, l.began.Add(-max(c.writes.roundTime.mean, shareTime)))
-		l.notBefore = due.Add(min(time.Duration(float64(cost)/pace*float64(time.Second)), longestRest))
+		l.notBefore = due.Add(min(time.Duration(float64(cost)/c.sparePace()*float64(time.Second)), longestRest))
 	}
 }
 
@@ -103,7 +127,7 @@ func (l *TurnQueue) window() Cost {
 		return max(c.window, c.writes.assuredWindow())
 	case !l.yields:
 		return c.window
-	case c.clientsWrite():
+	case c.hasClients():
 		return c.share()
 	case c.remoteClientsWrite():
 		return min(remoteShares*c.share(), c.mostShare())
@@ -116,19 +140,20 @@ func (l *TurnQueue) window() Cost {
 // a core would otherwise be idle and no client writes here.
 func (l *TurnQueue) hasRoom() bool {
 	c := l.control
-	return l.flying < l.window() || l.yields && l.pieces == 1 && c.spareCores >= spareForASecond && !c.clientsWrite()
+	return l.flying < l.window() || l.yields && l.pieces == 1 && c.spareCores >= spareForASecond && !c.hasClients()
 }
 
 // Room is how much a turn should begin, if its work can be cut to any size.
 func (l *TurnQueue) Room() Cost {
 	room := l.window() - l.flying
-	if c := l.control; c.clientsWrite() {
+	if c := l.control; c.hasClients() {
 		room = min(room, Cost(c.spareSpeed()*c.round().Seconds()/piecesInRound))
 	}
 	return max(room, leastShare)
 }
 
-func (c *Control) clientsWrite() bool { return c.m.Now().Sub(c.wrote) < period }
+// hasClients reports whether some write here, or have lately had to queue.
+func (c *Control) hasClients() bool { return c.m.Now().Sub(c.wrote) < period || c.restraint > 1 }
 
 func (c *Control) remoteClientsWrite() bool {
 	return c.Live.began != 0 && c.m.Now().Sub(c.Live.began) < remoteQuiet

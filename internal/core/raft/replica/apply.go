@@ -24,7 +24,7 @@ const (
 	mostJobBytes = 4 << 20
 	mostJobTime  = 5 * time.Millisecond
 	// Waking a worker costs more than most jobs do, so those of one turn share a worker. A job has its own if it
-	// has this much to apply, or if its group's last one took this long.
+	// has this much to apply, or if its group's last one took this long, or if its first entry needs much.
 	ownWorkerBytes = 32 << 10
 	ownWorkerTime  = time.Millisecond
 	// No job of a worker's is answered until its last has ended. So the jobs that share one are those that lately took
@@ -42,6 +42,7 @@ type applyJob struct {
 	voids   []void
 	// reservedBytes is its part of the memory for large jobs.
 	reservedBytes int
+	stints        *stints
 
 	// How far it got.
 	applied  *replicapb.Applied
@@ -66,8 +67,9 @@ type applier struct {
 	listed      bool              // among the host's unapplied
 	inLump      bool              // among those that wait for the next lump
 	lastJobTook time.Duration
-	jobBytes    int  // see SetJobBytes
-	notice      Need // of the next entry, if that was committed after its notice
+	jobBytes    int       // see SetJobBytes
+	notice      Need      // of the next entry, if that was committed after its notice
+	running     *applyJob // which only its worker may look at
 }
 
 // startApplying starts a job for each group that has entries to apply, and may.
@@ -83,7 +85,7 @@ func (h *Host) startApplying() {
 		case g.id == DirectoryGroup:
 			job.run(&stints{})
 			job.finish()
-		case g.applier.lastJobTook >= ownWorkerTime || dataBytes(job.offered) >= ownWorkerBytes:
+		case g.applier.lastJobTook >= ownWorkerTime || dataBytes(job.offered) >= ownWorkerBytes || job.beginsWithNotice():
 			h.runJobs([]*applyJob{job})
 		default:
 			shared = append(shared, job)
@@ -98,6 +100,10 @@ func (h *Host) startApplying() {
 	if len(shared) > 0 {
 		h.runJobs(shared)
 	}
+}
+
+func (j *applyJob) beginsWithNotice() bool {
+	return len(j.offered) > 0 && noticeIn(j.offered[0]) != Need{}
 }
 
 // applySoon lists the group for startApplying.
@@ -155,7 +161,9 @@ func (h *Host) Applying() time.Duration { return h.applying }
 
 func (j *applyJob) run(stints *stints) {
 	m := j.group.host.m
-	j.began = m.Now()
+	j.began, j.stints = m.Now(), stints
+	j.group.applier.running = j
+	defer func() { j.group.applier.running = nil }()
 	j.applied = &replicapb.Applied{
 		Index: j.applied.Index, Term: j.applied.Term, Membership: j.applied.Membership, RestartTerm: j.applied.RestartTerm, Lineage: j.applied.Lineage,
 		Heeded: j.applied.Heeded, Marker: j.applied.Marker, TermEnds: j.applied.TermEnds, Summary: j.applied.Summary,
@@ -168,7 +176,7 @@ func (j *applyJob) run(stints *stints) {
 			if i > 0 && j.endsBetween(j.offered[i-1], e) {
 				return
 			}
-			j.began = j.began.Add(stints.giveWayIfDue()) // which is no part of its own time
+			j.giveWayIfDue()
 			if j.mustFollow(e); !j.take(e, yield) {
 				return
 			}

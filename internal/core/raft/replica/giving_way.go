@@ -8,10 +8,7 @@ import (
 
 // A write waits for a follower's log, and never for what it applies. So a follower's worker gives way to whatever else
 // the node has to do, after each stint. It stops doing so after a time, or a node that is full would never apply.
-const (
-	stint          = 200 * time.Microsecond
-	longestWayTime = lumpTime / 2
-)
+const longestWayTime = lumpTime / 2
 
 // stints paces one worker. The zero value never gives way.
 type stints struct {
@@ -29,6 +26,16 @@ func (h *Host) stintsFor(jobs []*applyJob) *stints {
 	return &stints{m: h.m, until: h.m.Now().Add(longestWayTime)}
 }
 
+// GiveWay is for a state machine in the middle of a long proposal. It runs on the worker that applies that.
+func (g *Group) GiveWay() {
+	if j := g.applier.running; j != nil {
+		j.giveWayIfDue()
+	}
+}
+
+// giveWayIfDue leaves that out of the job's own time.
+func (j *applyJob) giveWayIfDue() { j.began = j.began.Add(j.stints.giveWayIfDue()) }
+
 // giveWayIfDue returns how long that took.
 func (s *stints) giveWayIfDue() time.Duration {
 	if s.m == nil {
@@ -40,6 +47,6 @@ func (s *stints) giveWayIfDue() time.Duration {
 	}
 	s.m.GiveWay()
 	now := s.m.Now()
-	s.next = now.Add(stint)
+	s.next = now.Add(machine.Stint)
 	return now.Sub(began)
 }

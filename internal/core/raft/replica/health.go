@@ -16,8 +16,15 @@ import (
 // Health returns the verdict on this node.
 func (h *Host) Health() health.Verdict { return h.judge.Verdict() }
 
-// SpareCores returns how many the fullest node of the cell has lately left idle.
-func (h *Host) SpareCores() float64 { return h.judge.LeastSpare(h.m.Spare()) }
+// SpareCores returns how many the fullest node of the cell has lately left idle. It is negative while reads queue at one.
+func (h *Host) SpareCores() float64 { return h.judge.LeastSpare(h.ownSpareCores()) }
+
+func (h *Host) ownSpareCores() float64 {
+	if h.config.ReadsQueue != nil && h.config.ReadsQueue() {
+		return -1
+	}
+	return h.m.Spare()
+}
 
 // Judge is for what other parts of the node know of its health.
 func (h *Host) Judge() *health.Judge { return &h.judge }
@@ -145,7 +152,7 @@ func (p *peer) tellHealth(heartbeat *replicapb.NodeHeartbeat) {
 		return
 	}
 	heartbeat.Waits = &replicapb.Waits{EchoHeldNs: int64(p.host.m.Now().Sub(p.HeartbeatAt())), Cores: float32(report.Cores)}
-	heartbeat.Waits.SpareCores = float32(p.host.m.Spare())
+	heartbeat.Waits.SpareCores = float32(p.host.ownSpareCores())
 	for _, w := range report.Waits {
 		heartbeat.Waits.ShortestUs = append(heartbeat.Waits.ShortestUs, uint64(w.Shortest.Microseconds()))
 		heartbeat.Waits.LongestUs = append(heartbeat.Waits.LongestUs, uint64(w.Longest.Microseconds()))

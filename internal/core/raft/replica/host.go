@@ -49,6 +49,8 @@ type Config struct {
 	Handicap func(GroupID) uint32
 	// NeedsSteadyLead, if set, reports whether this is a bad moment for a handover that can wait.
 	NeedsSteadyLead func() bool
+	// ReadsQueue, if set, reports whether clients' reads keep waiting for their turns on this node.
+	ReadsQueue func() bool
 	// RemoteReplicas, if set, returns the nodes of the other region that have a replica of a shard, and can be reached.
 	RemoteReplicas func(shard uint32) []machine.Peer
 	// CanReseed, if set, reports whether the other region is within reach, and has all that a replica with this summary can no longer hand over. See reassemble.go.

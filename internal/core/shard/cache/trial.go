@@ -8,6 +8,7 @@ import (
 
 	"tidewell.dev/homeport/internal/core/storage"
 	"tidewell.dev/homeport/internal/core/storage/engine"
+	"tidewell.dev/homeport/internal/machine"
 )
 
 // Trial holds in memory the changes that are only being tried, and reads them over a snapshot.
@@ -16,6 +17,7 @@ type Trial struct {
 	changed btree.Map[string, []byte] // nil for a key that is deleted
 	dropped []engine.Range
 	Bytes   int
+	Stints  machine.Stints
 }
 
 // trialKeyBytes is what a changed key takes beside its own bytes and its value's.

@@ -15,7 +15,8 @@ const (
 	// tailBytes bounds what a stream keeps in memory to send.
 	tailBytes = 2 << 20
 	// At least fetchBytes of a backlog are read at a time. Its window starts there, or a heal would have every
-	// stream read a whole one at once. More is read as more is delivered, since each read waits for a turn of the loop.
+	// stream read a whole one at once. More is read as more is delivered, and as the window grows: each read waits for the
+	// disk and for a turn of the loop, and small ones would never fill the window, which then could not grow.
 	fetchBytes, mostFetchBytes = 4 * batchBytes, 32 * batchBytes
 	fetchesPerWindow           = 8
 	// shortBacklog is the entries that a change of leader may leave. They are sent and taken like new ones.
@@ -237,7 +238,7 @@ func (s *stream) fetch() {
 	s.fetching = true
 	var batch *shardpb.Batch
 	attempt, first := s.attempt, s.next
-	bytes := min(max(s.link.bytes(s.m.Now())/fetchesPerWindow, fetchBytes), mostFetchBytes)
+	bytes := min(max(s.link.bytes(s.m.Now())/fetchesPerWindow, s.backlogWindow, fetchBytes), mostFetchBytes)
 	s.mirror.readers.read(func() { batch = s.shard.ReadBatch(first, bytes) }, func() {
 		usable := batch != nil && s.flowing()
 		send := usable && attempt == s.attempt && first == s.next && s.hasTurnFor(largeBytes(batch.Entries))

@@ -10,6 +10,7 @@ import (
 	"tidewell.dev/homeport/internal/core/shard/rules"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 	"tidewell.dev/homeport/internal/limits"
+	"tidewell.dev/homeport/internal/machine"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
@@ -27,7 +28,9 @@ func (r *Reading) entriesToShow(origin pb.Region, first, last uint64, items, siz
 		return nil
 	}
 	next, room := first, apply.Page{Items: items, Bytes: size}
+	var stints machine.Stints
 	r.Runs(r.Log(origin), first, func(in keyspace.Run) bool {
+		stints.GiveWayIfDue(r.shard.M)
 		if r.View.Damaged && len(entries) == 0 && !in.Holds(next) {
 			return true // In a reassembled log, a longer run from another replica may follow.
 		}

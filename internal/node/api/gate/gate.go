@@ -150,6 +150,13 @@ func (g *Gate) Overloaded(account quota.Account) bool {
 	return g.backlog.Overloaded() && g.queues[Reading].Has(account)
 }
 
+// ReadsQueue reports whether reads have been waiting for a slot without a break, as they do before any is refused.
+func (g *Gate) ReadsQueue() bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.backlog.Stands(g.now())
+}
+
 // Turn is one line of work, which holds a slot between each Begin and End. It is safe from any goroutine.
 type Turn struct {
 	address   quota.Account // of its caller, if that may be a stranger

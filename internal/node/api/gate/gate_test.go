@@ -97,6 +97,15 @@ func TestReadsThatAreStuckLeaveASlotAndAreNotAddedTo(t *testing.T) {
 	}
 }
 
+func TestAGateTellsOfReadsThatKeepWaiting(t *testing.T) {
+	g := New(&quota.Usage{}, 1000, 1)
+	first := begin(g, Reading, "first")
+	go func() { begin(g, Reading, "second").End() }()
+	await(g.ReadsQueue)
+	first.End()
+	await(func() bool { return !g.ReadsQueue() })
+}
+
 func TestSlotsAreAddedWhileTheirHoldersWaitForTheDisk(t *testing.T) {
 	const reads = 16
 	g := New(&quota.Usage{}, 3, reads)

@@ -1319,7 +1319,7 @@ type Waits struct {
 	EchoHeldNs int64 `protobuf:"varint,3,opt,name=echo_held_ns,json=echoHeldNs,proto3" json:"echo_held_ns,omitempty"`
 	// How many the sender's process has lately used.
 	Cores float32 `protobuf:"fixed32,4,opt,name=cores,proto3" json:"cores,omitempty"`
-	// How many more it could have used.
+	// How many more it could have used. It is negative while reads queue there.
 	SpareCores    float32 `protobuf:"fixed32,5,opt,name=spare_cores,json=spareCores,proto3" json:"spare_cores,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
