@@ -117,17 +117,9 @@ func (t trial) buildAndQuery() error {
 	}
 	time.Sleep(5 * time.Second) // for the link to catch up
 	for name, definition := range map[string]*pb.IndexDefinition{"by-status": byStatus, "by-number": byNumber} {
-		quiet, err := t.neighbour(func() error { time.Sleep(2 * time.Second); return nil })
-		if err != nil {
+		if err := t.timeBesideNeighbour("build "+name, func() error { return t.define("large", name, definition) }); err != nil {
 			return err
 		}
-		began := time.Now()
-		busy, err := t.neighbour(func() error { return t.define("large", name, definition) })
-		if err != nil {
-			return err
-		}
-		fmt.Printf("build %s: %.0f records/s; a neighbour's write p50, p90 and p99 %v, and before it %v\n",
-			name, float64(*records)/time.Since(began).Seconds(), busy, quiet)
 	}
 	newest := (*records - 1) / 20 * 20
 	list := &pb.ListRequest{Tenant: "large", Prefix: "order:", Limit: 50, Reverse: true}
@@ -150,7 +142,41 @@ func (t trial) buildAndQuery() error {
 	}
 	fmt.Printf("50 records: a list p50 %v p99 %v; a query p50 %v p99 %v\n",
 		quantile(times[0], 0.5), quantile(times[0], 0.99), quantile(times[1], 0.5), quantile(times[1], 0.99))
-	return nil
+	return t.expire()
+}
+
+func (t trial) timeBesideNeighbour(what string, work func() error) error {
+	quiet, err := t.neighbour(func() error { time.Sleep(2 * time.Second); return nil })
+	if err != nil {
+		return err
+	}
+	began := time.Now()
+	busy, err := t.neighbour(work)
+	fmt.Printf("%s: %.0f records/s; a neighbour's write p50, p90 and p99 %v, and before it %v\n",
+		what, float64(*records)/time.Since(began).Seconds(), busy, quiet)
+	return err
+}
+
+// expire has all the large tenant's orders fall due at once, since their numbers are times long past.
+func (t trial) expire() error {
+	if err := t.define("large", "expiry", &pb.IndexDefinition{Fields: []string{"/no"}, Expire: true}); err != nil {
+		return err
+	}
+	awaitFewer := func(than int) error {
+		for {
+			if now, err := t.Tenant(t.ctx, "large"); err != nil || now.Records < uint64(than) {
+				return err
+			}
+			time.Sleep(5 * time.Millisecond)
+		}
+	}
+	if err := awaitFewer(*records); err != nil {
+		return err
+	}
+	began := time.Now()
+	busy, err := t.neighbour(func() error { return awaitFewer(1) })
+	fmt.Printf("expiry: %.0f records/s; a neighbour's write p50, p90 and p99 %v\n", float64(*records)/time.Since(began).Seconds(), busy)
+	return err
 }
 
 func (t trial) define(tenant, name string, definition *pb.IndexDefinition) error {

@@ -17,8 +17,10 @@ import (
 const (
 	// surveyPeriod leaves most of the minute within which a record is promised to go.
 	surveyPeriod = 10 * time.Second
-	// surveyedAtOnce is in tenants, and expiredAtOnce in records. Each is about a millisecond's work.
-	surveyedAtOnce, expiredAtOnce = 256, 128
+	// surveyedAtOnce is in tenants, and about a millisecond's work.
+	surveyedAtOnce = 256
+	// A step has as many records as admission has room for, which is more if rounds are long and cores are to spare.
+	fewestExpired, mostExpired = 128, 1024
 )
 
 // sweep is a leader's search for records that are due.
@@ -90,12 +92,12 @@ func (s *stream) survey(unixSeconds int64) {
 func (s *stream) readExpiry(unixSeconds int64) {
 	w, x := &s.sweep, s.sweep.line[0]
 	w.line = w.line[1:]
-	from := w.nextRow[x]
+	from, records := w.nextRow[x], min(max(int(s.mirror.admission.Spare.Room()), fewestExpired), mostExpired)
 	var rows []*shardpb.IndexRow
 	var next []byte
 	var fetched int
 	s.readForSweep(func(r *reads.Reading) {
-		rows, next = r.DueRows(x, from, expiredAtOnce, unixSeconds)
+		rows, next = r.DueRows(x, from, records, unixSeconds)
 		fetched = r.Fetched
 	}, func(ok bool) {
 		delete(w.nextRow, x)
@@ -136,4 +138,5 @@ func (s *stream) proposeExpiry() {
 	s.stepCosting(admission.Cost(len(found.Rows)), func(uint32) *shardpb.Command {
 		return s.shard.Expire(found.Tenant, found.Rows, found.UnixSeconds)
 	})
+	s.expire() // The next step is read while this one is under way.
 }
