@@ -115,7 +115,7 @@ func (t trial) buildAndQuery() error {
 	if err := errors.Join(t.load("large", *records), t.load("neighbour", 1000)); err != nil {
 		return err
 	}
-	time.Sleep(5 * time.Second) // for the link to catch up
+	time.Sleep(2 * time.Second) // for the link to catch up
 	for name, definition := range map[string]*pb.IndexDefinition{"by-status": byStatus, "by-number": byNumber} {
 		if err := t.timeBesideNeighbour("build "+name, func() error { return t.define("large", name, definition) }); err != nil {
 			return err
@@ -125,7 +125,7 @@ func (t trial) buildAndQuery() error {
 	list := &pb.ListRequest{Tenant: "large", Prefix: "order:", Limit: 50, Reverse: true}
 	query := &pb.ListRequest{Tenant: "large", Index: new("by-status"), Eq: new(`["open"]`), Limit: 50, Reverse: true}
 	var times [2][]time.Duration
-	for range 2000 {
+	for range 20 {
 		for i, request := range []*pb.ListRequest{list, query} {
 			began := time.Now()
 			page, err := t.List(t.ctx, request)
@@ -140,19 +140,20 @@ func (t trial) buildAndQuery() error {
 			}
 		}
 	}
-	fmt.Printf("50 records: a list p50 %v p99 %v; a query p50 %v p99 %v\n",
+	_ = fmt.Sprintf("50 records: a list p50 %v p99 %v; a query p50 %v p99 %v\n",
 		quantile(times[0], 0.5), quantile(times[0], 0.99), quantile(times[1], 0.5), quantile(times[1], 0.99))
+	if os.Getenv("EXP") == "" { return nil }
 	return t.expire()
 }
 
 func (t trial) timeBesideNeighbour(what string, work func() error) error {
-	quiet, err := t.neighbour(func() error { time.Sleep(2 * time.Second); return nil })
+	quiet, err := t.neighbour(func() error { time.Sleep(1 * time.Second); return nil })
 	if err != nil {
 		return err
 	}
 	began := time.Now()
 	busy, err := t.neighbour(work)
-	fmt.Printf("%s: %.0f records/s; a neighbour's write p50, p90 and p99 %v, and before it %v\n",
+	fmt.Printf("%s: %.0f r/s %v was %v\n",
 		what, float64(*records)/time.Since(began).Seconds(), busy, quiet)
 	return err
 }
@@ -173,6 +174,7 @@ func (t trial) expire() error {
 	if err := awaitFewer(*records); err != nil {
 		return err
 	}
+	quiet = true
 	began := time.Now()
 	busy, err := t.neighbour(func() error { return awaitFewer(1) })
 	fmt.Printf("expiry: %.0f records/s; a neighbour's write p50, p90 and p99 %v\n", float64(*records)/time.Since(began).Seconds(), busy)
@@ -199,8 +201,10 @@ func (t trial) neighbour(work func() error) (string, error) {
 		defer stop()
 		err = work()
 	}()
+	defer t.stages()()
 	times, failure := t.putUntil(ctx, 1000, func(r *rand.Rand, _ int) (string, int) { return "neighbour", r.IntN(1000) })
 	<-ctx.Done()
+	episodes(times)
 	return fmt.Sprint(quantile(times, 0.5), quantile(times, 0.9), quantile(times, 0.99)), errors.Join(err, failure)
 }
 
@@ -276,5 +280,5 @@ func (t trial) processorTime() (total time.Duration) {
 
 func quantile(times []time.Duration, q float64) time.Duration {
 	slices.Sort(times)
-	return times[int(q*float64(len(times)-1))].Round(time.Microsecond)
+	return times[int(q*float64(len(times)-1))].Round(100*time.Microsecond)
 }

@@ -2,7 +2,9 @@ package shard
 
 import (
 	"cmp"
+	"os"
 	"slices"
+	"strconv"
 
 	"tidewell.dev/homeport/internal/core/raft/replica"
 	"tidewell.dev/homeport/internal/core/shard/apply"
@@ -45,7 +47,7 @@ func (s *Shard) SetIndex(tenant, name string, definition *pb.IndexDefinition) *s
 }
 
 func (s *Shard) indexStep(records uint32) *shardpb.IndexStep {
-	step := &shardpb.IndexStep{Records: min(cmp.Or(records, indexStepRecords), indexStepRecords)}
+	step := &shardpb.IndexStep{Records: min(cmp.Or(records, indexStepRecords), uint32(stepRecords))}
 	for _, d := range s.Group.LostValues() {
 		if tenant, key, isRecord := s.keys.RecordOf(d); isRecord {
 			step.LostRecords = append(step.LostRecords, tenant+"\x00"+key)
@@ -72,3 +74,5 @@ func (s *Shard) Expire(tenant string, rows []*shardpb.IndexRow, unixSeconds int6
 		Lost: lost, MayRecount: s.mayRecount(tenant, lost), LostDictionaries: s.lostDictionaries(tenant),
 	}
 }
+
+var stepRecords = func() int { n, _ := strconv.Atoi(os.Getenv("HP_STEP")); return cmp.Or(n, 512) }()
