@@ -36,8 +36,15 @@ No client is told of an expiry, so the simulator is told of each as it is applie
 and a calendar in each region that steps by 20 s, a day or 1,000 days. 240 seeds made 5,189 expiries, of which 263 were stranded. None was early, late or filed.
 
 - The checker at first joined an expiry to any branch that ended just before it, even one of an earlier founding. It is now told which write each follows.
+- It then could not tell which takeover had cut off a branch that ends in an expiry (seed 18000100). It now goes by the branch's last item.
 - Seed 1008000002 showed [a rule of the checker that was too strict](../findings/checks-that-became-looser.md), and has nothing to do with expiry.
 - Seed 150008000022 met a stated limit of indexes: a tenant that the loser of rival takeovers created alone is replayed without them.
+
+## Speed
+
+`go run ./benchmarks/indexes -only-large bin/homeport` has 200,000 orders with three indexes fall due at once. In one run at e4905ed2, on 20 quiet cores, 45,000 went a second. A neighbour's
+write p50 and p99 were 2.3 and 6.8 ms, and 1.6 and 2.8 before. So a million should take about 22 s after their survey, and the neighbours' tail is **over 1.5 times.** It waits
+[where it does behind a build](indexes.md#where-the-neighbours-wait). With all six nodes on three crowded cores the rate was 11,000, and 16,000 once a step was read beside the last and sized by admission.
 
 ## What is left
 

@@ -54,9 +54,26 @@ Those runs came before background work began to follow a cell's spare cores. The
 
 - The first build made 8,000 to 10,000 records a second. Admission had counted each step as 2,048 entries of a backlog. Counted as 128, it made 38,000 to 46,000.
 - A step of 512 records takes one replica about 2 ms, and 6 ms at p99 (`BenchmarkIndexBuild`). Half of that is to decompress and scan the documents.
-- Steps of 128 records cut the rate to about a third, and did not clearly shorten the neighbour's wait. So the cause of that wait is not known. Try next to have the leader work a step's
-  rows out in a reader, so that applying only checks that those records are unchanged.
+- Steps of 128 records cut the rate to about a third, and did not clearly shorten the neighbour's wait.
 - Clearing an index took quadratic time, since each step began at its first row and passed over all that had been removed. A cursor halved that benchmark's whole time.
+
+### Where the neighbours wait
+
+At e4905ed2, on the same 20 cores, by the leader's stages of its slowest writes. A build ran at 103,000 to 140,000 records a second, and the neighbour's p99 was 2.7 to 3.1 ms before it.
+
+| Trial | Builds | The neighbour's p99, ms | Of the slowest: replication, and the leader's own sync in that |
+|---|---|---|---|
+| As it is | 6 | 12 to 24 | 5 to 17, and 0.4 to 1.1 |
+| No collections | 4 | 16 to 22 | 9 to 13, and 0.4 to 1.5 |
+| Files in memory | 6 | 8 to 14 | 4 to 10, and 0.1 to 0.7 |
+| Steps of 128 records, which ran at 62,000 to 66,000 | 2 | 12 | 8 to 9, and 0.5 to 0.7 |
+
+So it is neither the collector nor the leader, and the disk is a small part. **The writes wait for a follower's acknowledgement,** for about 10 ms in every 30. That is a lump: a follower
+applies five steps in one go. The likely reason that this holds its acknowledgements is that a node with so little load runs Go on one or two threads. That was not shown directly.
+
+Followers have since begun to [give way](giving-way.md) between entries, which leaves one step, of 2 ms. 55f59c66 also gives way between a step's records. On three crowded cores that
+took the neighbour's median from 10 to 14 ms to 7 to 12, left its p99 in the noise, and cost 11 to 32% of the rate, so it is not in use. Neither has been timed on quiet cores.
+If the wait stays, have the leader work a step's rows out in a reader, so that applying only checks that those records are unchanged.
 
 ## What is left
 

@@ -44,7 +44,10 @@ The counts are a table of their own, and the entry carries their old and new val
 
 A put of 400 bytes took 131 µs of the servers' CPU from the Go client, and 232 with a number. Over HTTP it was 311 and 556. That is one run of 2 s each, on three cores of a crowded machine, by `go run ./benchmarks/interfaces -only 'put 400 B|numbered put' bin/homeport` at `089b75bc`.
 
-It was not profiled. The likely causes are those of any commit that is worked out: each replica parses and compresses the document itself, and a put that is not its record's last change is kept a second time, uncompressed, in what was asked. A put that only `next` follows would not need that copy.
+Later, on the same cores and three times each in turn, a put took 147 to 162 µs and a numbered one 270 to 283. The causes are those of any commit that is worked out:
+
+- A put that is not its record's last change is kept a second time, uncompressed, in what was asked. A trial without that copy took 226 to 243 µs. It was not kept, since a ledger's item could then not show the put as it was sent.
+- Each of three replicas parses, edits and compresses the document, where a plain put is compressed once. That was a tenth of a profile over all the interfaces.
 
 ## Where it ends
 
