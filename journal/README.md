@@ -94,6 +94,7 @@ sketch that we began from, and *the peak* is [benchmarks/workloads/peak.json](..
 - [The store](decisions/the-store.md): Pebble, bbolt and our own, alone and on a cluster
 - [An index over segments](decisions/an-index-over-segments.md): the design of our own store (*partly superseded*)
 - [The store's share](decisions/the-stores-share.md): a cache of values again, less compaction, and how checkpoints stopped a node
+- [What a write costs each copy](decisions/what-a-copy-costs.md): looking ahead, cheaper checkpoints, and the most that three other designs could gain
 - [Reads from the disk](decisions/reads-from-the-disk.md): prefetching by the batch, around the kernel's cache
 - [Compress a document once](decisions/packing-documents.md): dictionaries at the leader, and whether the full size fits its disks (*partly superseded*)
 - [A dictionary for each tenant](decisions/a-dictionary-for-each-tenant.md): five ways to compress so that tenants share nothing, and how often a document is written
