@@ -102,13 +102,22 @@ func (mr *Mirror) lentToHeal(linkUp bool) int64 {
 	return min(mr.account.reserved/2, mr.Disk.KeptRoom())
 }
 
+// reserveToCome returns how much more a rejoin may need once all that the node has accepted is on the disk. Those may be
+// new records, which the snapshot of a re-seed would have too.
+func (a *account) reserveToCome(space replica.Space) int64 {
+	accepted := max(space.Measured.Writes-space.Room.Writes, 0) / replica.DiskCopies
+	return withMargin(min(accepted, a.unfiled))
+}
+
+// withMargin allows for what a snapshot has beside the records: the survivor's later writes, and its replay window.
+func withMargin(snapshot int64) int64 { return snapshot + snapshot/4 }
+
 // passingNeed returns the room that a shard needs only while it rejoins.
 func (c roomCounts) passingNeed(mostRecords int64) int64 {
 	size := c.unfiled
 	undone := max(-size.Growth, 0) // records that the backlog has added
 	snapshot := min(max(c.stored-undone, size.Held), size.Held+mostRecords)
-	// A snapshot also has what the survivor has written since, and its replay window.
-	return max(size.Held-undone, 0) + snapshot + snapshot/4
+	return max(size.Held-undone, 0) + withMargin(snapshot)
 }
 
 // spaceOf returns the least room on the disks of some streams' shards. It is not known if there are none, or if the

@@ -38,7 +38,7 @@ func (s *stream) awaitsRoom() bool {
 	}
 	space := s.shard.Space()
 	yields := space.Short() && slices.ContainsFunc(s.mirror.streams, s.yieldsTo)
-	if space.Room.Writes >= space.Kept/2 && !yields {
+	if space.Room.Writes-s.mirror.account.reserveToCome(space) >= space.Kept/2 && !yields {
 		s.roomAwaitedSince = 0
 		return false
 	}
