@@ -68,3 +68,23 @@ func TestWhatARunningNodesNamesakeSaysOfDisksIsNotBelieved(t *testing.T) {
 		t.Error("b does not believe the same of c itself")
 	}
 }
+
+// Bug 1802. Only a's refusal lets c take a new ID, and a refuses only what reaches it.
+func TestAPeerThatTellsOfALaterDiskIsAnsweredWhereItCallsFrom(t *testing.T) {
+	c := running(t, 3, 1)
+	c.settle()
+	copied, moved := c.node("c").host, c.node("a").m.Self()
+	moved.Address = "later-" + moved.Address
+	c.kill(c.node("a"), c.node("b"))
+	c.Run(5 * time.Second)
+	answered := false
+	c.Sent = func(_ machine.Sender, to machine.Peer, topic machine.Topic, _ []byte) {
+		answered = answered || to == moved.Peer && topic == machine.TopicHeartbeat
+	}
+	later := &replicapb.Disk{Node: "c", Generation: copied.DiskGeneration("c") + 1, Name: 1}
+	copied.hear(moved, &replicapb.NodeHeartbeat{Wanted: true, Disk: copied.peerSet.Disk("a"), PeerDisks: []*replicapb.Disk{later}})
+	c.Run(time.Second)
+	if !answered {
+		t.Error("c calls a only at its former address")
+	}
+}

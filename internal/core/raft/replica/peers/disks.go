@@ -173,8 +173,11 @@ func (p *Peer) admits(from machine.Sender, heartbeat *replicapb.NodeHeartbeat) b
 		} else if recorded = diskIDOf(d); s.ownDisk().before(recorded) {
 			if p.hasAdmittedUs && !heartbeat.Refusal {
 				// This was meant for the later disk's process, if there is one. Only the peer's refusal of this process
-				// says whether it must end.
+				// says whether it must end. The peer may have moved, and no cluster map may be left to say so.
 				p.Heartbeat()
+				if !p.heard && from.Peer != p.address {
+					p.heartbeatTo(from.Peer)
+				}
 				return false
 			}
 			s.outdate(recorded, heartbeat.Refusal && d.Heard && p.hasAdmittedUs && heartbeat.Hears == s.m.Self().BootID,

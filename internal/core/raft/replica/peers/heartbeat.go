@@ -14,7 +14,12 @@ func (p *Peer) Heartbeat() {
 			p.address = address
 		}
 	}
-	if p.address == (machine.Peer{}) || s.silent() {
+	p.heartbeatTo(p.address)
+}
+
+func (p *Peer) heartbeatTo(address machine.Peer) {
+	s := p.set
+	if address == (machine.Peer{}) || s.silent() {
 		return
 	}
 	heartbeat := &replicapb.NodeHeartbeat{Wanted: s.now() <= p.wantedUntil, Duplicate: s.isDuplicate()}
@@ -24,7 +29,7 @@ func (p *Peer) Heartbeat() {
 		heartbeat.Hears = p.bootID
 	}
 	p.watcher.Describe(heartbeat)
-	s.m.Send(p.address, machine.TopicHeartbeat, codec.Encode(heartbeat))
+	s.m.Send(address, machine.TopicHeartbeat, codec.Encode(heartbeat))
 	p.askRefuserAgain(heartbeat)
 }
 
