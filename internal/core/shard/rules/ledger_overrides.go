@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"tidewell.dev/homeport/internal/core/shard/keyspace"
+	"tidewell.dev/homeport/internal/core/shard/ledger"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 	"tidewell.dev/homeport/internal/edit"
 	"tidewell.dev/homeport/internal/release"
@@ -58,7 +59,7 @@ func (j Judging) restsOnOverride(op *edit.Op) bool {
 // authors. Earlier items of its branch may then have overridden, and left no mark.
 func predatesOverrideMarks(item *shardpb.Item) bool { return item.Write.By == "" }
 
-// restsOnRemake reports whether a condition looks at anything that a stranded write, made again, has put, deleted or
+// restsOnRemake reports whether a condition looks at anything that a replay has put, deleted or
 // merged. An ETag needs no such rule, since it matches only the very document that it names (holdsRemakeOf).
 func (j Judging) restsOnRemake(op *edit.Op) bool {
 	tenant := j.item.Write.Tenant
@@ -73,7 +74,10 @@ func (j Judging) restsOnRemake(op *edit.Op) bool {
 		last := j.LastWrite(tenant, op.Key, j.Get(j.Record(tenant, op.Key)), j.deletesKnown)
 		writers = append(writers, j.OwnMark(tenant, op.Key, last).Base)
 	}
-	return slices.ContainsFunc(writers, func(seq uint64) bool { return seq > j.fork && len(j.remadeBy(tenant, seq)) > 0 })
+	replayed := func(item *shardpb.Item) bool { return item.State == ledger.Replayed } // A client's retry overrides nothing.
+	return slices.ContainsFunc(writers, func(seq uint64) bool {
+		return seq > j.fork && slices.ContainsFunc(j.remadeBy(tenant, seq), replayed)
+	})
 }
 
 // overrides reports whether the item's replay would override, given the stored record of each operation. It is taken to
