@@ -59,4 +59,4 @@ A number for each credential would save about 8 bytes a write. It would need a t
 **Not measured:** what `by` and a day of logs cost the peak. Logs that fill their share add keys to the store's index, and may make compaction copy more.
 `FOLLOW=0 benchmarks/archive/run` compares two binaries, and needs a long `ALONE` for the latter.
 
-The planted bug "let a stale place wait for its own backlog" is not caught. It survived before this work too: a place that goes stale is made anew, without the flag.
+No story catches the planted bug "let a stale place wait for its own backlog", since a place that goes stale is made anew, without the flag. A unit test gives it a cursor with both.

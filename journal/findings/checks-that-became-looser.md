@@ -2,22 +2,21 @@
 
 2027-01-10
 
-A second reader, which was a model, went through the changes to existing tests up to `f4bf1f3c`. It found two checkers looser than their seeds needed, and `986bfc0c` mends those. These still stand:
+A second reader, which was a model, went through the changes to existing tests up to `f4bf1f3c`. It found two checkers looser than their seeds needed, and `986bfc0c` mends those. It listed nine more:
 
-| Commit | What can pass now | The smallest remedy |
+| Commit | What could pass | Now |
 |---|---|---|
-| `57420c19`, `16326e99` | `elector.outrank` has no planted bug, and its test goes by a one-sided mean | Restore both, or delete the rule |
-| `d4b4d45a` | After lost disks a replay can have a lost write's number (seed 17000019). The checker and the manual allow that | Refuse such replays |
-| `30882451` | The checker stops foreseeing a guard's pass after any replayed put, delete or merge of its record | Count only replays that found another document |
-| `729ac41e` | Before an upgrade, a leader whose disk takes 200 ms may go on leading. The story's disk now takes 1 s | Restore 200 ms |
-| `729ac41e` | Items may be emptied after two days, where it was one. The manual now says so | Demand emptied items after the first leap |
-| `723de2a9` | The stale follower of `catchup_test.go` may no longer count as current when it is asked | Demand that deadline in the first subtest |
-| `9420ca6e` | An item's refusal by a unique index is believed | Demand a record that clashes |
-| `033fb36b` | A quarter of the writes may be counted twice after old disks | Compare with the union of both logs |
-| `0b74c60c` | The room that a tenant with no quota must get in a cut is halved, with the reserve for a rejoin | |
+| `57420c19`, `16326e99` | `elector.outrank` had no planted bug, and its test went by a one-sided mean | The mean is two-sided, and the rule has a test and a planted bug. The first check, of one election each, held only for one phase of the ticks: single ones differ by up to 158 ms. The rule saves a tick in 2 of 6 phases |
+| `d4b4d45a` | After lost disks a replay could have a lost write's number | [Such replays are refused](../bugs/1801-a-replay-gave-a-lost-orders-number.md), and the checker excuses none |
+| `30882451` | The checker stopped foreseeing a guard's pass after any replayed put, delete or merge of its record | It stops only if that replay's records were not as its write found them, or if it cannot tell: before an upgrade, or after rivals or lost disks |
+| `729ac41e` | Before an upgrade, a leader whose disk takes 200 ms might go on leading | **The old check was wrong:** it fails for 2 of 16 seeds. Such a disk makes too few syncs to be compared, so its node gives way at each hang and is given the lead again. A story now demands that it gives way |
+| `729ac41e` | Items might be emptied after two days, where it was one | Every item must be emptied after the first day. The old check had asked only a flag, in a ledger whose open items kept all from being emptied |
+| `723de2a9` | The stale follower of `catchup_test.go` might no longer count as current | Each read demands that it does |
+| `9420ca6e` | An item's refusal by a unique index was believed | Another record must have its values, or for a forecast another open item |
+| `033fb36b` | A quarter of the writes might be counted twice after old disks | The count must be exactly the larger of the two disks' own |
+| `0b74c60c` | The room that a tenant with no quota must get in a cut was halved | **The old check no longer fits:** a write that may be stranded needs four times its size, not twice. It must now take 70 to 80% of the room, where it was at least 50% |
+
+The value cache's tests covered prefetching beside a compaction, and nothing does now.
 
 Since then, an item may say `before_unknown` with no disk lost, if the simulator saw its shard abandon its log after the write, and a rival takeover followed. Abandoning drops
 the undos by design. In seed 1008000002 they were gone up to offset 131, and the rival's fork was at 84. No second reader has checked that change.
-
-Seeds 17000019, 2001000011, 150001000026, 23000000001 and 20000000003 changed a checker, and are not among the kept seeds.
-The value cache's tests covered prefetching beside a compaction, and nothing does now.

@@ -16,19 +16,18 @@ Three more failed on `af4c072f`:
 | Seed | Complaint |
 |---|---|
 | 153677100196 | Lag is understated: [bug 1560](../bugs/1560-lag-left-out-what-former-machines-wrote.md), since fixed |
-| 395 | West does not settle. One original and two copies on empty disks are left of it, and each copy finds all three founders silent. The cause is not traced |
-| 160677100106 | West's rejoin does not end. Replicas that restarted wait for two nodes, with `voters_missing`. The cause is not traced |
+| 395 | West does not settle: [bug 1802](../bugs/1802-a-copied-node-answered-a-former-address.md), since fixed |
+| 160677100106 | West's rejoin does not end: [bug 1803](../bugs/1803-a-moved-node-with-stale-settings-is-not-called.md), which has a marked story |
 
-Both take other courses since the nodes judge their health, and pass. That shows nothing about their causes.
+## Traced at the commits where they failed
 
-Two kept seeds failed on `b17f8949`, and took other courses a few commits later. In each, a region went back to old disks of different moments, and the node that then led had damage.
-Its snapshot replaced the other two replicas, so all three lacked the same values and said so. We believe that no disk had a sound copy, which the simulator does not mean to cause, but did not establish it.
+Each had since taken another course. The first two pass at `b17f8949` once the fault is mended, with nothing else changed.
 
-| Seed | Complaint |
-|---|---|
-| 1021010250 | One value of a shard in West stays lost, so `digest` is never answered |
-| 1061003835 | Two values of East's directory stay lost |
+| Seed | At | Complaint | Cause |
+|---|---|---|---|
+| 1021010250 | `b17f8949` | One value of a shard stays lost | **The fault was wrong.** After old disks one node alone had a document that an add had made, and all three of its copies there were flipped. The fault took it for sound elsewhere, since an earlier version has the same tag. It now looks for the whole document |
+| 1061003835 | `b17f8949` | Two values of a directory stay lost | **The fault was wrong.** They were audit records, at indexes 26 to 28, which only the ruined node's old disk had. A ruin now spares the last copy of one |
+| 11000013 | `64c65d0f` | West's copy of its log ends in one more expiry than East's | The regions are read in turn, and no digest covers a log. If their ends differ, the first is now read again, and the observation is repeated if it has moved |
+| 1008000002 | `92c56d7e` | Lag is understated, and 74 acknowledged writes are in no log or ledger | West had abandoned its log, East took over on a false word, and the operator kept East's side. All 78 records that West alone had were set aside. The rest had been overwritten, their tokens say `lost`, and a loss is listed, as [the promises](../../docs/reference/promises.md) say. The checker does not allow for that here, and we left it so |
 
-Seed 11000013 failed on `64c65d0f`, where West's copy of its own log ended in one more expiry than East's. The two are read one after the other, so we take that for a race of the check.
-
-Seeds 142000000237 and 142000000293 failed shortly after `2f4cc2a6`, and were not traced. They have since taken other courses.
+Seeds 142000000237 and 142000000293 failed shortly after `2f4cc2a6`, on a tree that was not recorded. Both pass at that commit, so they could not be traced.

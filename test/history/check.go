@@ -24,6 +24,8 @@ type checker struct {
 	operations []*operation
 	// upgradedAt is when no node of release 0.3.0 is left for sure.
 	upgradedAt time.Duration
+	// marksFrom is when the upgrade had surely been finished.
+	marksFrom time.Duration
 	// lossReported says that some takeover has a loss window.
 	lossReported bool
 	// safeSince is when creations and changes of quota became safe.
@@ -58,7 +60,7 @@ func Check(h *History) *Report {
 	c.checkTakeovers()
 	c.checkCuts()
 	c.gatherOperations()
-	c.upgradedAt = c.whenUpgraded()
+	c.upgradedAt, c.marksFrom = c.whenUpgraded(), c.whenMarked()
 
 	c.sortByTenant()
 	for _, x := range h.Expiries {

@@ -218,6 +218,9 @@ func (t *tenant) checkConflict(w *write) {
 			t.violate(ruleConflict, "an item has no conflict, though "+op.Key+" is not as it found it", w.item)
 		}
 	}
+	if heldByUniqueIndex(w.item) && !t.clashesNow(w.item) {
+		t.violate(ruleConflict, "a unique index refuses an item, and no other record has its values", w.item)
+	}
 	if says == 0 && t.info == nil {
 		t.violate(ruleConflict, "an item has no conflict, though its tenant does not exist", w.item)
 	}

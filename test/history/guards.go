@@ -81,41 +81,98 @@ func (k stockKeeper) mayHaveNamedDocument(op *pb.Op, v version) bool {
 	return !sure || json.Unmarshal(left.value, &was) != nil || json.Unmarshal(v.value, &is) != nil || reflect.DeepEqual(was, is)
 }
 
-// remakes is the set of records that replays have put, deleted or merged into. The history does not show which of those
-// replays overrode something, and no condition of a commit with an add may rest on one that did.
-type remakes map[string]bool
+// remakes follows the replays of a tenant. No condition of a commit with an add may rest on one that overrode something.
+type remakes struct {
+	// doubted has the records that a replay has put, deleted or merged into, if that replay may have overridden.
+	doubted map[string]bool
+	// faithful has, for each record, the stranded write whose replay left it just as that had, if one did.
+	faithful map[string]remake
+}
 
-func (r remakes) note(ops []*pb.Op) {
+// remake is a stranded write, and the one that has made it again.
+type remake struct{ of, by *write }
+
+func (r remakes) doubtAll(ops []*pb.Op) {
 	for _, op := range ops {
-		r[op.Key] = r[op.Key] || !op.Check && op.Add == nil
+		r.doubted[op.Key] = r.doubted[op.Key] || !op.Check && op.Add == nil
 	}
+}
+
+// note takes a replay, and the records as they were before it.
+func (k stockKeeper) note(r remakes, m remake, at stockAt) {
+	ops, asFound := k.asked(m.of), map[string]bool{}
+	for _, op := range ops {
+		found, sureThen := m.of.line.at(op.Key, m.of.seq-1)
+		now, sureNow := at(op.Key)
+		untouched := now.write == found.write && found.seq() <= m.of.line.fork
+		remade := now.write != nil && r.faithful[op.Key] == remake{found.write, now.write}
+		asFound[op.Key] = sureThen && sureNow && (untouched || remade)
+	}
+	overrides := func(op *pb.Op) bool { return !op.Check && op.Add == nil && op.Key != "" && !asFound[op.Key] }
+	unmarked := m.of.sent < k.marksFrom || m.of.item.GetBeforeUnknown() || m.of.item.GetBeforeOmitted() || k.rivalMayFollow(0)
+	if unmarked || slices.ContainsFunc(ops, overrides) || slices.ContainsFunc(ops, r.restsOnDoubt) {
+		r.doubtAll(ops)
+	}
+	for _, op := range ops {
+		if !op.Check && asFound[op.Key] {
+			r.faithful[op.Key] = m
+		}
+	}
+}
+
+func (r remakes) restsOnDoubt(op *pb.Op) bool {
+	return r.doubted[op.Key] && (op.Check || op.IfAbsent || op.IfMatch != nil || op.If != nil)
 }
 
 // doubt turns the pass of such a commit into no verdict.
 func (r remakes) doubt(o outcome, ops []*pb.Op) outcome {
-	rests := func(op *pb.Op) bool {
-		return r[op.Key] && (op.Check || op.IfAbsent || op.IfMatch != nil || op.If != nil)
-	}
-	if o == pass && hasAdd(ops) && slices.ContainsFunc(ops, rests) {
+	if o == pass && hasAdd(ops) && slices.ContainsFunc(ops, r.restsOnDoubt) {
 		return unsure
 	}
 	return o
 }
 
-// replayed returns the remakes of the items that have been made again.
+// replayed returns the remakes of the items that have been made again. It doubts those that it cannot place on the trunk.
 func (k stockKeeper) replayed() remakes {
-	made := remakes{}
-	for _, item := range slices.Concat(k.ledger, k.requests) {
-		if item.State != pb.StrandedState_STRANDED_STATE_REPLAYED {
+	made, replays := remakes{map[string]bool{}, map[string]remake{}}, map[*pb.StrandedWrite]bool{}
+	var placed []remake
+	for _, w := range k.trunk.writes {
+		if w == nil || k.partlyKnown() {
 			continue
 		}
-		if len(item.Asked) > 0 {
-			made.note(item.Asked)
-		} else {
-			made.note(opsOf(item))
+		if of := k.replayedFrom(w); of != nil && of.line != nil && k.asked(of) != nil {
+			placed, replays[of.item] = append(placed, remake{of, w}), true
 		}
 	}
+	for _, item := range slices.Concat(k.ledger, k.requests) {
+		switch {
+		case item.State != pb.StrandedState_STRANDED_STATE_REPLAYED || replays[item]:
+		case len(item.Asked) > 0:
+			made.doubtAll(item.Asked)
+		default:
+			made.doubtAll(opsOf(item))
+		}
+	}
+	for _, m := range placed {
+		k.note(made, m, func(key string) (version, bool) { return k.trunk.at(key, m.by.seq-1) })
+	}
 	return made
+}
+
+// whenMarked returns when a status first showed that replays mark their overrides, or zero if they always did.
+func (c *checker) whenMarked() time.Duration {
+	wasLower, marked := false, time.Duration(math.MaxInt64)
+	for _, call := range c.calls {
+		if versions := call.Response.GetStatus().GetVersions(); versions.GetFeatureLevel() >= guardsLevel {
+			marked = min(marked, call.End)
+		} else {
+			wasLower = wasLower || versions.GetFeatureLevel() > 0
+		}
+	}
+	if !wasLower && marked != math.MaxInt64 {
+		return 0
+	}
+	return marked
 }
 
 // guardsLevel is the feature level from which no leader replays an add beneath a condition that fails.
@@ -179,8 +236,8 @@ func (k stockKeeper) outlooks() map[*write]outlook {
 		alone := len(k.itemsLike(w)) == 1 && len(item.Resolves) == 0 && !k.mayBeExcluded(item)
 		known = o.inTurn != unsure && alone && item.Conflict != pb.StrandedConflict_STRANDED_CONFLICT_TENANT
 		if known && o.inTurn == pass {
+			k.note(madeInTurn, remake{w, w}, inTurn)
 			k.force(w, inTurn, forced)
-			madeInTurn.note(k.asked(w))
 		}
 	}
 	return outlooks
@@ -205,7 +262,7 @@ func (k stockKeeper) checkForecast(w *write, o outlook, surelyWritten bool) {
 		if heldByItsNumber(w.item) && len(k.creations) == 0 && !k.disksLostSince(0) && !k.mayHaveBeenOnOneDisk(w) {
 			k.violate(ruleNumbers, "an item cannot be replayed for its number, which nothing else can have", w.item)
 		}
-		if key != "" && !k.inUniqueIndex(key) && (o.inTurn == pass || o.first && o.now == pass) {
+		if key != "" && !k.mayClashInTurn(w.item) && (o.inTurn == pass || o.first && o.now == pass) {
 			k.violate(ruleConflict, "an item says that a guard on "+key+" fails, and none does in its turn", w.item)
 		}
 	case says == pb.StrandedConflict_STRANDED_CONFLICT_TENANT, k.partlyKnown() && says != 0:

@@ -149,11 +149,47 @@ func (c *Call) breaksUnique() bool {
 	return len(failed) > 0 && failed[0].Reason == pb.ReasonUnique
 }
 
-// inUniqueIndex reports whether a record may be in one.
-func (c *checker) inUniqueIndex(key string) bool {
-	return slices.ContainsFunc(c.calls, func(call *Call) bool {
-		d := call.Request.GetPutIndex().GetDefinition()
-		return d.GetUnique() && strings.HasPrefix(key, d.Prefix)
+// clash reports whether two documents under different keys have the same values in some unique index of the tenant.
+func (t *tenant) clash(a, b *pb.Op) bool {
+	return a.Key != b.Key && slices.ContainsFunc(t.uniqueIndexes(), func(d *pb.IndexDefinition) bool {
+		q := indexQuery{&pb.ListRequest{}, d}
+		x, hasA := q.entryOf(a.Key, a.Value)
+		y, hasB := q.entryOf(b.Key, b.Value)
+		return hasA && hasB && slices.CompareFunc(x.values, y.values, compareScalars) == 0
+	})
+}
+
+func (c *checker) uniqueIndexes() (unique []*pb.IndexDefinition) {
+	c.definitionOf(nil)
+	for _, d := range c.definitions {
+		if d.Unique {
+			unique = append(unique, d)
+		}
+	}
+	return unique
+}
+
+// clashesNow reports whether an item would give a record the values that another has in the end, or that the item gives it.
+func (t *tenant) clashesNow(item *pb.StrandedWrite) bool {
+	others := opsOf(item)
+	for _, r := range t.final[0].records {
+		if key, isOwn := strings.CutPrefix(r.Key, t.name+"/"); isOwn {
+			others = append(others, &pb.Op{Key: key, Value: r.Value})
+		}
+	}
+	return t.anyClash(opsOf(item), others)
+}
+
+// mayClashInTurn also counts what the other open items would write.
+func (t *tenant) mayClashInTurn(item *pb.StrandedWrite) bool {
+	return t.clashesNow(item) || slices.ContainsFunc(slices.Concat(t.ledger, t.requests), func(other *pb.StrandedWrite) bool {
+		return other.State == pb.StrandedState_STRANDED_STATE_OPEN && t.anyClash(opsOf(item), opsOf(other))
+	})
+}
+
+func (t *tenant) anyClash(ops, others []*pb.Op) bool {
+	return slices.ContainsFunc(ops, func(op *pb.Op) bool {
+		return slices.ContainsFunc(others, func(other *pb.Op) bool { return t.clash(op, other) })
 	})
 }
 

@@ -90,8 +90,27 @@ func (h *History) Observe(ask Ask) error {
 			return errors.New("the possible losses changed during the final observations")
 		}
 	}
+	// Nor does one cover the logs, which an expiry of keys may lengthen at any time.
+	if ends := logEnds(calls, regions[0]); !maps.Equal(ends, logEnds(calls, regions[1])) {
+		again := observer{ask: ask, region: regions[0], logged: map[slot]string{}}
+		again.logs()
+		if again.err != nil || !maps.Equal(ends, logEnds(again.calls, regions[0])) {
+			return errors.New("the logs changed during the final observations")
+		}
+	}
 	h.Calls = append(h.Calls, calls...)
 	return nil
+}
+
+// logEnds returns where each log ended, when a region was last asked.
+func logEnds(calls []*Call, region pb.Region) map[logName]uint64 {
+	ends := map[logName]uint64{}
+	for _, call := range calls {
+		if page := call.Response.GetReadLog(); page != nil && call.Region == region {
+			ends[logOf(call.Request.GetReadLog())] = page.End
+		}
+	}
+	return ends
 }
 
 func lossesRequest() *pb.Request {

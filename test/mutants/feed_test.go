@@ -110,7 +110,7 @@ var feedMutants = []mutant{
 	{
 		"feed: let a stale place wait for its own backlog",
 		[]edit{{"frontdoor/feed/page.go", "place.Backlog && !place.AwaitsWalk()", "place.Backlog"}},
-		feedStory("TestAConsumerGoesOnIfOneLogFillsItsPageAndTheOtherIsTrimmed"),
+		catcher{"internal/core/frontdoor/feed", "TestAStalePlaceDoesNotWaitForItsOwnBacklog"},
 	},
 	{
 		"feed: wait for a deposed region that has died again",

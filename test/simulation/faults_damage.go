@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"path"
+	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -157,10 +158,32 @@ func (f *fault) spareLastReplicas(flips []flip) {
 	f.restartLastHolders(flips)
 	intact := f.intactRecords()
 	for _, flip := range flips {
-		if !intact[flip.tag] {
+		if !intact[flip.tag] || f.spoilsLastStock(flip) {
 			f.replace(flip.on, []byte(flip.spoiled), []byte(flip.tag))
 		}
 	}
+}
+
+// stockDocument matches one that has a batch, and with it a tag.
+var stockDocument = regexp.MustCompile(`\{"n":-?\d+,"state":[^~]{0,200}~~[^}]*\}[^}]*\}`)
+
+// spoilsLastStock reports whether a flip has hit a document of stock that no disk has whole. An add makes a new document
+// and keeps the tag, so a sound tag may be only that of an earlier one, or of the merge that brought it.
+func (r *run) spoilsLastStock(flip flip) bool {
+	stored := flip.on.allOf(storeDir)
+	if !bytes.Contains(stored, []byte(flip.spoiled)) {
+		return false
+	}
+	documents := stockDocument.FindAll(bytes.ReplaceAll(stored, []byte(flip.spoiled), []byte(flip.tag)), -1)
+	return slices.ContainsFunc(documents, func(document []byte) bool {
+		return bytes.Contains(document, []byte(flip.tag)) && !onAnyDisk(slices.Concat(r.nodes[pb.East], r.nodes[pb.West]), document)
+	})
+}
+
+func onAnyDisk(nodes []*process, text []byte) bool {
+	return slices.ContainsFunc(nodes, func(p *process) bool {
+		return bytes.Contains(p.allOf(storeDir), text) || bytes.Contains(p.allOf(logDir), text)
+	})
 }
 
 // restartLastHolders is for records of which only Raft logs have a sound copy. A running node may write over the entry the next instant,
@@ -261,7 +284,9 @@ func (f *fault) ruinStore() {
 	f.noteLastCopies(h)
 	for _, path := range slices.Concat(h.ruined.files(storeDir), h.ruined.files(logDir)) {
 		if f.chance(0.4) {
+			sound := bytes.Clone(h.ruined.contents(path))
 			f.mangle(h.ruined, path)
+			f.spareLastAuditRecords(h.ruined, path, sound)
 		}
 	}
 	h.ruined.sinceRest.ruined = true

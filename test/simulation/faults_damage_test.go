@@ -106,3 +106,35 @@ func writeFile(t *testing.T, p *process, path, text string) {
 		t.Fatal(err)
 	}
 }
+
+// Seed 1021010250.
+func TestDamageSparesTheLastCopyOfADocumentThatAnAddMade(t *testing.T) {
+	const rest, path = `,"state":"open","batch":{"pad":"~~abcdefghijkl"}}`, storeDir + "/1.seg"
+	const earlier, made = `{"n":1` + rest, `{"n":2` + rest
+	for elsewhere, takenBack := range map[string]bool{earlier: true, made: false} {
+		damaged, other := &process{disk: newDisk()}, &process{disk: newDisk()}
+		f := &fault{run: drawRun(firstDamagingSeed, slog.DiscardHandler), rand: rand.New(rand.NewPCG(1, 1)), region: pb.East}
+		f.nodes[pb.East], f.nodes[pb.West], f.regionLost = []*process{damaged}, []*process{other}, pb.East
+		writeFile(t, damaged, path, made)
+		writeFile(t, other, path, elsewhere)
+		if f.flipRecords(f.mayHarm()); (string(damaged.contents(path)) == made) != takenBack {
+			t.Errorf("beside %s, the document is now %q", elsewhere, damaged.contents(path))
+		}
+	}
+}
+
+// Seed 1061003835.
+func TestARuinSparesTheLastCopyOfAnAuditRecord(t *testing.T) {
+	const path = storeDir + "/1.seg"
+	record, _ := (&pb.AuditRecord{UnixMs: 1_700_000_000_000, Actor: "simulation", Action: "set_quota", Detail: "shop"}).MarshalVT()
+	for elsewhere, takenBack := range map[string]bool{"nothing": true, string(record): false} {
+		ruined, other := &process{disk: newDisk()}, &process{disk: newDisk()}
+		f := &fault{run: drawRun(firstDamagingSeed, slog.DiscardHandler), region: pb.East}
+		f.nodes[pb.East], f.regionLost = []*process{ruined, other}, pb.East
+		writeFile(t, ruined, path, string(make([]byte, len(record))))
+		writeFile(t, other, path, elsewhere)
+		if f.spareLastAuditRecords(ruined, path, record); (string(ruined.contents(path)) == string(record)) != takenBack {
+			t.Errorf("beside %q, the record is now %q", elsewhere, ruined.contents(path))
+		}
+	}
+}

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"regexp"
 	"slices"
 	"strings"
 
@@ -24,6 +25,26 @@ func (r *run) noteLastCopies(h *harm) {
 	}
 	only := slices.DeleteFunc(h.ruined.recordTags(), func(tag string) bool { return elsewhere[tag] })
 	h.lastCopies = append(h.lastCopies, only...)
+}
+
+// auditRecord matches the start of one, up to its action's length.
+var auditRecord = regexp.MustCompile(`(?s).{6}\x12(\x0asimulation|\x08homeport)\x1a.`)
+
+// spareLastAuditRecords puts a file of the store back if it had the last copy of one. After a loss of disks the ruined
+// node may have the directory's newest entries alone, and nobody ever replaces an audit record.
+func (f *fault) spareLastAuditRecords(p *process, path string, sound []byte) {
+	if !f.regionLost.Valid() || !strings.HasPrefix(path, storeDir) {
+		return
+	}
+	others := slices.DeleteFunc(slices.Clone(f.nodes[f.region]), func(other *process) bool { return other == p })
+	for _, at := range auditRecord.FindAllIndex(sound, -1) {
+		detail := min(at[1]+int(sound[at[1]-1])+1, len(sound)-1) // the place of its length
+		record := sound[at[0]:min(detail+1+int(sound[detail]), len(sound))]
+		if !onAnyDisk(others, record) {
+			f.spoil(p, path, func(data []byte) { copy(data, sound) })
+			return
+		}
+	}
 }
 
 func (p *process) recordTags() []string {

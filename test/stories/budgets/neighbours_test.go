@@ -260,7 +260,7 @@ func TestATenantWithNoQuotaLeavesRoomForItsNeighbours(t *testing.T) {
 			if story.cut {
 				taken *= 2 // Each write is also kept room in the ledger and in a snapshot, should it be stranded.
 			}
-			if refusal.Code != story.refusal || refusal.OutcomeUnknown || taken < room/2 {
+			if refusal.Code != story.refusal || refusal.OutcomeUnknown || taken < room*7/10 || taken > room*8/10 {
 				t.Errorf("write %d got %v", written, refusal)
 			}
 			c.Run(3 * time.Second)

@@ -105,9 +105,8 @@ func TestADeletionSparesTheStrandedWritesOfAnotherTenantOfTheName(t *testing.T) 
 	c.ReadsTenant("shop", "other1", Shaped("other", 1))
 }
 
-// Each disk has the tenant, and two writes to it that nobody else has.
-func TestOldDisksDoNotMakeADeletedTenantALostCreation(t *testing.T) {
-	c := withAcme(t)
+// deleteBesideOldDisks returns disks that each have the deleted tenant, and writes to it that nobody else has.
+func deleteBesideOldDisks(c *Cluster) []*memfs.FS {
 	c.Attend()
 	disks := c.LoseInBothRegions(func() {
 		c.Must(East, secretPut("acme", "1"))
@@ -116,20 +115,24 @@ func TestOldDisksDoNotMakeADeletedTenantALostCreation(t *testing.T) {
 	awaitPurge(c, deleteAcme(c, West))
 	c.Must(East, Creation("acme", East))
 	c.Must(East, Put("acme", "new", "1", ""))
+	return disks
+}
+
+func TestOldDisksDoNotMakeADeletedTenantALostCreation(t *testing.T) {
+	// Each node trims its own Raft log, so one disk may know a few more of the same writes. A twin has the second alone.
+	c, twin := withAcme(t), stock(StartCluster(t, 3, oneShard))
+	twin.HandOver(1, deleteBesideOldDisks(twin)[1])
+	disks := deleteBesideOldDisks(c)
 	c.HandOver(0, disks[0])
-	counted := audited(c, East, "acme")
-	if counted < 2 {
-		t.Fatalf("the audit trail counts %d writes", counted)
+	first, second := audited(c, East, "acme"), audited(twin, East, "acme")
+	if min(first, second) < 2 {
+		t.Fatalf("the audit trail counts %d and %d writes", first, second)
 	}
-	// Each node trims its own Raft log, so the second disk may know a few of the fillers that the first did not.
 	again := disks[1].CrashClone(memfs.Crash{})
 	c.HandOver(1, disks[1])
-	first, counted := counted, audited(c, East, "acme")
-	if counted >= first+first/4 {
-		t.Fatalf("the first disk had %d writes, and the audit trail now counts %d", first, counted)
-	}
+	wantCounted(c, "acme", max(first, second))
 	c.HandOver(1, again)
-	wantCounted(c, "acme", counted)
+	wantCounted(c, "acme", max(first, second))
 	wantEmptyLedger(c)
 	wantNoRouteToTheSecret(c)
 	Equal(c, "the new tenant's records", c.Tenant(West, "acme").Records, 1)

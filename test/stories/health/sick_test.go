@@ -251,6 +251,21 @@ func TestASlowLeaderGivesWayBeforeTheUpgradeAndIsNamedAfterIt(t *testing.T) {
 	Equal(c, "the sick node", named(c, alarm.NodeSick), sick.Name)
 }
 
+// Until the upgrade is finished, nodes compare only their syncs, and only when those are many. So the lead may come back.
+func TestALeaderWithFewSlowSyncsGivesWayBeforeTheUpgrade(t *testing.T) {
+	WithSeeds(t, 4, func(t *testing.T) {
+		c := NewCluster(t, WithOneLog, BeforeUpgrade)
+		c.Create("acme", East)
+		c.RollNodes()
+		c.Run(10 * time.Second)
+		sick, _ := c.LeaderOf(East, "acme")
+		sicknesses["disk"](c, sick)
+		for began := c.Now(); leads(sick); shop(c, 500*time.Millisecond, asAClient(c)) {
+			Equal(c, "that it has led for 20 s", c.Now()-began > 20*time.Second, false)
+		}
+	})
+}
+
 func TestASickNodeIsNamedThoughItsShardsRest(t *testing.T) {
 	for name, role := range map[string]string{"processor": "leader", "memory": "follower"} {
 		t.Run(name, func(t *testing.T) {

@@ -187,6 +187,8 @@ func passOnPastAStaleFollower(t *testing.T, sinceRestart time.Duration) {
 	c.Must(East, Get("acme", "a", token))
 	restarted = true
 	c.RestartWith(East, old)
+	staleAt := c.Now() + limits.StaleAfter - 2*limits.RaftHeartbeat
+	countsAsCurrent := c.Now()+sinceRestart < staleAt
 	c.Run(sinceRestart)
 	// A node can pass nothing on until West has answered its probe, and its own replica is ready and current.
 	unready := func(n *Node) bool {
@@ -199,6 +201,7 @@ func passOnPastAStaleFollower(t *testing.T, sinceRestart time.Duration) {
 	c.Run(100 * time.Millisecond) // The last answer is on its way.
 	for range 12 {
 		c.ReadsFrom(West, c.Next(East), Get("acme", "a", ""), "2")
+		Equal(c, "that the follower still counts as current", c.Now() < staleAt, countsAsCurrent)
 	}
 }
 

@@ -163,8 +163,24 @@ func TestABusyLeaderIsReplacedAsSoonWhicheverFollowerStandsBy(t *testing.T) {
 		took[standby] += c.node("b").m.Now().Sub(began)
 		c.write(1)
 	}
-	if took["b"]-took["c"] > tries*2*tick {
+	if (took["b"] - took["c"]).Abs() > tries*2*tick {
 		t.Errorf("%d elections took %v", tries, took)
+	}
+}
+
+// Its rank would have it wait for the other's try, which has just failed.
+func TestAReplicaCampaignsAtOnceWhenAWorseLogAsksForItsVote(t *testing.T) {
+	c := running(t, 3, 1)
+	c.settle()
+	third := c.node("c").lists[0].group
+	c.kill(c.node("a"))
+	c.await("c to give its leader up", 2*time.Second, func() bool { return third.leader == nil })
+	waits := func() bool { return third.elector.campaignAt > third.host.now }
+	if third.elector.outrank(third.log.last()); !waits() {
+		t.Fatal("it does not wait for a candidate that could win")
+	}
+	if third.elector.outrank(position{}); waits() {
+		t.Error("it waits for a candidate that cannot win")
 	}
 }
 
