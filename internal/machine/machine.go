@@ -27,6 +27,8 @@ type Machine interface {
 	Cores() int
 	// Spare is how many more of them it could lately have used, from zero up. No answer may depend on it. Safe from any goroutine.
 	Spare() float64
+	// Withheld is the share of its cores' time that a virtual machine's host has lately kept from it. No answer may depend on it.
+	Withheld() float64
 	// ProcessorTime is all that the process has used so far. No answer may depend on it.
 	ProcessorTime() time.Duration
 	// Log returns the process's logger. Safe from any goroutine.

@@ -4,11 +4,11 @@
 // theirs. Its Verdict is the only one: leadership, reads, placement and the status all follow it.
 //
 //	Hung  Its disk or a worker has stopped just now (hung.go). Leadership leaves at once.
-//	Slow  It leads worse than a peer would (slow.go). Leadership leaves, and stays away for minutes.
+//	Slow  It leads worse than a peer would (slow.go), or its machine's host is crowded (crowded.go). Leadership leaves.
 //	Sick  It delivers far later than every peer, or cannot be dialled (sick.go). Reads leave too, and it is given no
 //	      replica. If that lasts the status names it, and in the end its replicas are moved off.
 //
-// The judge does not ask what is wrong. It times four waits, which between them hold all that a request waits for
+// But for a crowded host, the judge does not ask what is wrong. It times four waits, which between them hold all that a request waits for
 // (waits.go). A starved disk, processor, memory or link lengthens at least one.
 //
 // # Invariants

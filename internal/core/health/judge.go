@@ -45,6 +45,8 @@ type Situation struct {
 	Copying bool
 	// ProcessorTime is all that its process has used.
 	ProcessorTime time.Duration
+	// Withheld is the share of its cores' time that its machine's host has lately kept from it.
+	Withheld float64
 }
 
 // Peer is what another node has lately reported.
@@ -62,6 +64,8 @@ type Report struct {
 	Waits Waits
 	// Cores is how many its process has lately used, and SpareCores how many more it could have. Only a peer's report has that.
 	Cores, SpareCores float64
+	// Withheld is that of its Situation.
+	Withheld float64
 }
 
 // Judge judges one node. The zero value is ready, and all its methods run on that node's loop.
@@ -76,6 +80,7 @@ type Judge struct {
 	turnaround turnaround
 	hang       hang
 	slowness   slowness
+	crowding   crowding
 	sickness   sickness
 }
 
@@ -117,6 +122,7 @@ func (j *Judge) review(elapsed time.Duration, s Situation) {
 	} else if j.outworks(s.Peers) {
 		findings = compare(waits, s.Peers, true)
 	}
+	j.crowding.review(elapsed, s, &j.slowness)
 	j.sickness.review(elapsed, findings, s, j.slowness.resting())
 	j.turnaround.endPeriod()
 }
@@ -152,11 +158,11 @@ func (j *Judge) NotDialled(knocks uint32) {
 func (j *Judge) Verdict() Verdict {
 	v := j.sickness.verdict()
 	v.Hung = j.hang.left > 0
-	v.Slow = v.Sick || j.slowness.slow()
+	v.Slow = v.Sick || j.slowness.slow() || j.crowding.crowded()
 	return v
 }
 
 // Report returns what the node's peers should be told.
 func (j *Judge) Report() Report {
-	return Report{SyncTime: j.turnaround.mean, Waits: j.waits.usual, Cores: j.cores}
+	return Report{SyncTime: j.turnaround.mean, Waits: j.waits.usual, Cores: j.cores, Withheld: j.crowding.withheld}
 }

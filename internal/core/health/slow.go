@@ -100,6 +100,18 @@ type slowness struct {
 
 func (s *slowness) slow() bool { return s.resting() || s.slowFor >= slowTimeout }
 
+// excuse is told that the node is behind its peers, and reports whether that came with groups that it was handed.
+//
+// On some machines every sync may be slowest on whichever node leads. If a hands its groups to b, then b soon finds c
+// much faster, and c would find the same of a. Slowness that came with the groups would go with them, so they stay.
+func (s *slowness) excuse() bool {
+	if s.burdenedFor <= 0 {
+		return false
+	}
+	s.burdenedFor = probation
+	return true
+}
+
 // review takes in one period, and reports whether the node was behind its peers only for the groups that it was given.
 func (s *slowness) review(elapsed time.Duration, behind, leads, quiet bool) (excused bool) {
 	s.left -= elapsed
@@ -110,11 +122,7 @@ func (s *slowness) review(elapsed time.Duration, behind, leads, quiet bool) (exc
 	switch {
 	case !behind:
 		s.slowFor = 0
-	case s.burdenedFor > 0:
-		// On some machines every sync may be slowest on whichever node leads. If a hands its groups to b, then b soon
-		// finds c much faster, and c would find the same of a. Slowness that came with the groups would go with them,
-		// so they stay.
-		s.burdenedFor = probation
+	case s.excuse():
 		return leads
 	default:
 		s.slowFor += elapsed

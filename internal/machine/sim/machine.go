@@ -21,6 +21,8 @@ type Machine struct {
 	TimerLag time.Duration
 	// WallError is how far the calendar is wrong, on top of the error that every boot starts with.
 	WallError time.Duration
+	// Stolen is what Withheld reports. It slows nothing.
+	Stolen float64
 	// Processor, if set, makes the machine's work take time. Otherwise all of it is instant.
 	Processor *Processor
 	// Undialable has it receive only on the connections that it has opened itself, by sending.
@@ -184,6 +186,8 @@ func (m *Machine) Log() *slog.Logger { return m.log }
 
 // Cores is one, since a simulated machine does one thing at a time.
 func (m *Machine) Cores() int { return 1 }
+
+func (m *Machine) Withheld() float64 { return m.Stolen }
 
 // Spare is the whole core, unless the machine has a Processor.
 func (m *Machine) Spare() float64 {

@@ -120,6 +120,7 @@ func (pv *prover) missesLeader() bool {
 // situation leaves out the directory, whose voters may be in other cells.
 func (h *Host) situation() health.Situation {
 	s := health.Situation{Empty: true, Copying: len(h.sending)+h.receiving > 0, ProcessorTime: h.m.ProcessorTime()}
+	s.Withheld = h.m.Withheld()
 	var met []*peer
 	var lastPlacement []string
 	for _, g := range h.sorted {
@@ -153,6 +154,7 @@ func (p *peer) tellHealth(heartbeat *replicapb.NodeHeartbeat) {
 	}
 	heartbeat.Waits = &replicapb.Waits{EchoHeldNs: int64(p.host.m.Now().Sub(p.HeartbeatAt())), Cores: float32(report.Cores)}
 	heartbeat.Waits.SpareCores = float32(p.host.ownSpareCores())
+	heartbeat.Waits.Withheld = float32(report.Withheld)
 	for _, w := range report.Waits {
 		heartbeat.Waits.ShortestUs = append(heartbeat.Waits.ShortestUs, uint64(w.Shortest.Microseconds()))
 		heartbeat.Waits.LongestUs = append(heartbeat.Waits.LongestUs, uint64(w.Longest.Microseconds()))
@@ -166,6 +168,7 @@ func (p *peer) hearHealth(heartbeat *replicapb.NodeHeartbeat) {
 		return
 	}
 	p.report.Cores, p.report.SpareCores = float64(waits.Cores), float64(waits.SpareCores)
+	p.report.Withheld = float64(waits.Withheld)
 	for i := range min(len(p.report.Waits), len(waits.ShortestUs), len(waits.LongestUs)) {
 		p.report.Waits[i] = health.Wait{
 			Shortest: time.Duration(waits.ShortestUs[i]) * time.Microsecond,

@@ -1320,7 +1320,9 @@ type Waits struct {
 	// How many the sender's process has lately used.
 	Cores float32 `protobuf:"fixed32,4,opt,name=cores,proto3" json:"cores,omitempty"`
 	// How many more it could have used. It is negative while reads queue there.
-	SpareCores    float32 `protobuf:"fixed32,5,opt,name=spare_cores,json=spareCores,proto3" json:"spare_cores,omitempty"`
+	SpareCores float32 `protobuf:"fixed32,5,opt,name=spare_cores,json=spareCores,proto3" json:"spare_cores,omitempty"`
+	// The share of its cores' time that its machine's host has lately kept from it.
+	Withheld      float32 `protobuf:"fixed32,6,opt,name=withheld,proto3" json:"withheld,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1386,6 +1388,13 @@ func (x *Waits) GetCores() float32 {
 func (x *Waits) GetSpareCores() float32 {
 	if x != nil {
 		return x.SpareCores
+	}
+	return 0
+}
+
+func (x *Waits) GetWithheld() float32 {
+	if x != nil {
+		return x.Withheld
 	}
 	return 0
 }
@@ -3410,7 +3419,7 @@ const file_internal_core_raft_replica_replicapb_replica_proto_rawDesc = "" +
 	"\tduplicate\x18\" \x01(\bR\tduplicate\x12*\n" +
 	"\x04room\x18) \x01(\v2\x16.homeport.replica.RoomR\x04room\x12\x17\n" +
 	"\aunix_ms\x18: \x01(\x03R\x06unixMs\x12-\n" +
-	"\x05waits\x18< \x01(\v2\x17.homeport.replica.WaitsR\x05waits\"\xa0\x01\n" +
+	"\x05waits\x18< \x01(\v2\x17.homeport.replica.WaitsR\x05waits\"\xbc\x01\n" +
 	"\x05Waits\x12\x1f\n" +
 	"\vshortest_us\x18\x01 \x03(\x04R\n" +
 	"shortestUs\x12\x1d\n" +
@@ -3420,7 +3429,8 @@ const file_internal_core_raft_replica_replicapb_replica_proto_rawDesc = "" +
 	"echoHeldNs\x12\x14\n" +
 	"\x05cores\x18\x04 \x01(\x02R\x05cores\x12\x1f\n" +
 	"\vspare_cores\x18\x05 \x01(\x02R\n" +
-	"spareCores\"l\n" +
+	"spareCores\x12\x1a\n" +
+	"\bwithheld\x18\x06 \x01(\x02R\bwithheld\"l\n" +
 	"\x04Room\x12\x16\n" +
 	"\x06writes\x18\x01 \x01(\x12R\x06writes\x12\x18\n" +
 	"\adeletes\x18\x02 \x01(\x12R\adeletes\x12\x14\n" +

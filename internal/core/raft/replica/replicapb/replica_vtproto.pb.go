@@ -392,6 +392,7 @@ func (m *Waits) CloneVT() *Waits {
 	r.EchoHeldNs = m.EchoHeldNs
 	r.Cores = m.Cores
 	r.SpareCores = m.SpareCores
+	r.Withheld = m.Withheld
 	if rhs := m.ShortestUs; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -2308,6 +2309,12 @@ func (m *Waits) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Withheld != 0 {
+		i -= 4
+		binary.LittleEndian.PutUint32(dAtA[i:], uint32(math.Float32bits(float32(m.Withheld))))
+		i--
+		dAtA[i] = 0x35
 	}
 	if m.SpareCores != 0 {
 		i -= 4
@@ -4585,6 +4592,9 @@ func (m *Waits) SizeVT() (n int) {
 		n += 5
 	}
 	if m.SpareCores != 0 {
+		n += 5
+	}
+	if m.Withheld != 0 {
 		n += 5
 	}
 	n += len(m.unknownFields)
@@ -8566,6 +8576,17 @@ func (m *Waits) UnmarshalVT(dAtA []byte) error {
 			v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
 			iNdEx += 4
 			m.SpareCores = float32(math.Float32frombits(v))
+		case 6:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Withheld", wireType)
+			}
+			var v uint32
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
+			m.Withheld = float32(math.Float32frombits(v))
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

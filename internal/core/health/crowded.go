@@ -1,0 +1,44 @@
+package health
+
+import (
+	"slices"
+	"time"
+)
+
+// A virtual machine whose host is crowded stands still for milliseconds at a time. Its quickest sync is as quick as
+// ever, and its longer waits look like those of load, so timing cannot single it out. But its kernel counts the time that
+// the host withholds, whatever the node's role. So such a node is Slow while that lasts, and needs no rest afterwards.
+const (
+	// A host is crowded if it withholds this share of the time, and this many times what a peer's host does.
+	crowdedShare  = 0.2
+	crowdedFactor = 2.5
+	// The verdict outlasts its evidence by this much, since a crowd thins for moments.
+	crowdLasts = 20 * time.Second
+)
+
+// crowding decides whether a node's host makes it Slow.
+type crowding struct {
+	withheld   float64
+	crowdedFor time.Duration // without a break
+	left       time.Duration // for which the verdict stands
+}
+
+func (c *crowding) crowded() bool { return c.left > 0 }
+
+func (c *crowding) review(elapsed time.Duration, s Situation, slow *slowness) {
+	c.withheld = s.Withheld
+	c.left = max(c.left-elapsed, 0)
+	// A peer that reports no waits says nothing of its host.
+	worse := s.Withheld >= crowdedShare && slices.ContainsFunc(s.Peers, func(p Peer) bool {
+		return p.Waits != (Waits{}) && s.Withheld > crowdedFactor*p.Withheld
+	})
+	// A host that caps each guest withholds most from whichever leads.
+	if !worse || slow.excuse() {
+		c.crowdedFor = 0
+		return
+	}
+	c.crowdedFor += elapsed
+	if c.crowded() || c.crowdedFor >= slowTimeout {
+		c.left = crowdLasts
+	}
+}
