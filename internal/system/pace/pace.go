@@ -41,7 +41,6 @@ func (debt Debt) NewJob() (rest func()) {
 			owed += time.Duration(float64(min(worked, 2*stint)) * (1/debt.share() - 1))
 			began := time.Now()
 			time.Sleep(owed)
-			threads.GiveWay()
 			rested = time.Now()
 			owed = max(owed-rested.Sub(began), -4*stint)
 		}
