@@ -11,6 +11,9 @@ var roundsMutants = []mutant{
 		[]edit{{"raft/replica/standby.go", "w.other.lateAt = now", ""}},
 		catcher{"internal/core/raft/replica", "TestAFollowerThatFailsDelaysOneRound"},
 	},
+	oneEdit("rounds: leave a slower follower in charge once the quicker has been late",
+		"raft/replica/ack_timer.go", "other.mean != 0 &&", "false &&",
+		catcher{"internal/core/raft/replica", "TestASlowFollowerStandsByAgainAsSoonAsTheOtherRecovers"}),
 	{
 		"rounds: let a reader wait for a lump",
 		[]edit{{"raft/replica/link.go", "p.hearHurry()", ""}},

@@ -82,6 +82,7 @@ func (p *peer) add(e envelope) {
 		p.batchBy = p.host.m.Now().Add(lumpTime)
 	}
 	p.batch = appendEnvelope(p.batch, e)
+	p.acks.noteAdded(e)
 }
 
 func (p *peer) hold(e envelope) {
@@ -206,6 +207,7 @@ func (p *peer) sendBatch() {
 	if len(p.batch) > 0 {
 		p.host.m.SendCopy(p.Address(), machine.TopicRaft, p.batch)
 		p.batch = emptied(p.batch)
+		p.acks.noteSent(p.host.m.Now())
 	}
 	p.urgent = false
 }
@@ -220,6 +222,7 @@ func (h *Host) receiveBatch(from machine.Sender, body []byte) {
 	if len(d.Rest) == 0 {
 		p.hearHurry()
 	}
+	now := h.m.Now()
 	var message raftpb.Message
 	for len(d.Rest) > 0 {
 		e := decodeEnvelope(&d, &message)
@@ -235,8 +238,9 @@ func (h *Host) receiveBatch(from machine.Sender, body []byte) {
 			g.verifier.receiveReport(p, e.report)
 		default:
 			h.lumps.notice(e)
+			p.acks.noteReceived(e, now)
 			g.receive(p, e)
 		}
 	}
-	h.lumps.cadence.noteRound(h.m.Now())
+	h.lumps.cadence.noteRound(now)
 }

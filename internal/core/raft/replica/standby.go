@@ -19,7 +19,9 @@ import (
 //
 // A commit can then no longer take the quicker two of three disks. So the leader hedges: once an entry is late, the
 // standby gets all that it lacks. Of a group's two followers, the standby is the one that was last to blame for that.
-// A follower that is slow or dead therefore delays one round, and then stands by.
+// A follower that is slow or dead therefore delays one round, and then stands by. But if one of the two is clearly the
+// slower on average (ack_timer.go), that one stands by. Otherwise each hiccup of the other would put it in charge, and it
+// would soon not count as late, since the usual time for a commit would become its own.
 
 const (
 	// An entry is late after lateFactor times the usual time for a commit, and no sooner than leastLateAfter.
@@ -38,6 +40,7 @@ func (h *Host) lateAfter() time.Duration { return max(leastLateAfter, lateFactor
 type standby struct {
 	// withheld has the appends that the peer has not been sent, from the oldest that may be uncommitted.
 	withheld deque.Deque[withheldAppend]
+	acks     ackTimer
 	// lateAt is when the peer last delayed a commit, or started.
 	lateAt machine.Instant
 	// promptUntil is how long it gets no lumps, and hurriedAt is when this node last asked the same of it.
@@ -79,11 +82,24 @@ func (rep *replicator) canSpare(to *peer, m *raftpb.Message) bool {
 		return false
 	}
 	other := rep.lead.partnerOf(to)
-	if other == nil || to.lateAt < other.lateAt || to.lateAt == other.lateAt && to.id < other.id {
+	now := rep.host.m.Now()
+	if other == nil || !to.standsByFor(other, now) {
 		return false
 	}
 	isNew := len(m.Entries) == 1 && m.GetIndex() >= m.GetCommit()
-	return isNew && wal.HoldsProposals(m.Entries[0].GetData()) && to.Heard() && other.Up() && to.takesLumps(rep.host.m.Now())
+	return isNew && wal.HoldsProposals(m.Entries[0].GetData()) && to.Heard() && other.Up() && to.takesLumps(now)
+}
+
+// standsByFor reports which of two followers is the standby. Neither is while one that is clearly the quicker is late.
+func (p *peer) standsByFor(other *peer, now machine.Instant) bool {
+	switch {
+	case p.acks.slowerThan(&other.acks):
+		return other.acks.waiting(now) < p.host.lateAfter()
+	case other.acks.slowerThan(&p.acks):
+		return false
+	default:
+		return p.lateAt > other.lateAt || p.lateAt == other.lateAt && p.id > other.id
+	}
 }
 
 // withhold keeps an append for the standby's next lump.

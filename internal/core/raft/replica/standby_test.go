@@ -205,3 +205,21 @@ func TestAHandoverToTheStandbyWaitsForNoLump(t *testing.T) {
 	c.leader.lists[0].group.elector.beginHandOver(c.leader.host.peer("b"))
 	c.await("b to lead", lumpTime/2, func() bool { return c.node("b").lists[0].status.Leading })
 }
+
+func TestASlowFollowerStandsByAgainAsSoonAsTheOtherRecovers(t *testing.T) {
+	c := newBusyCell(t, 8)
+	usual := slices.Max(c.writeFor(time.Second))
+	slow, quick := c.node("b"), c.node("c")
+	slow.syncTime = usual
+	c.writeFor(2 * time.Second)
+	for range 5 {
+		quick.m.Pause()
+		c.writeFor(50 * usual)
+		quick.m.Resume()
+		c.writeFor(5 * usual)
+		waits := c.writeFor(100 * usual)
+		if late := slices.DeleteFunc(waits, func(d time.Duration) bool { return d < usual*9/8 }); len(late) > 0 {
+			t.Fatalf("writes took at most %v, and after the quick follower's pause these took longer: %v", usual, late)
+		}
+	}
+}
