@@ -82,3 +82,11 @@ By `perf`, on all six nodes, at 22,000 updates a second on four crowded cores, w
 System calls are 9% of it all, allocating 9% and copying 5%. No function of ours has over 2.5% to itself, and the hottest are first loads from memory.
 So **the cost of a saturated write is no longer in rounds,** and the target of 0.65 is missed. Each of six copies decodes a write, sets four keys, and
 later checkpoints them. A large gain needs fewer keys for a write, or followers that are sent finished checkpoints.
+
+## Later: which follower stands by
+
+On two-core machines, three cells each had a follower whose host stole half its time. Their leaders' mean replication was 7.2, 7.4 and 11.8 ms, where a sound cell's was 4.5, though a commit needs only the other follower.
+The standby was the one that had last been late. So each hiccup of the quick follower put the slow one in charge, and the usual time for a commit soon became its own, after which it was seldom late.
+
+A leader now times each follower's acknowledgements (`replica/ack_timer.go`). One that takes 1.5 times as long as the other stands by, and gets every round only while the other is late.
+In the simulator, writes after the quick follower's pause took up to 8 ms for a while, and now at most 4.5. It was not timed apart on real machines.
