@@ -20,6 +20,8 @@ const usage = `Usage: benchmarks/cell/run [flags] TRIAL...
   get       the same for a get
   list      the same for a list of 20
   feed      the peak without and with a consumer of the change feed, in turn: server cores, and its delay
+  drain     a cut heals under the peak: the rate of the drain, and the write latency beside the steady one
+  return    East dies in a cut, and returns: the write latency in the takeover, and the time until both ledgers are whole
   replay    a bulk replay of stranded writes under the peak: its rate, and the write latency beside the usual
   threads   the most writes a second with 2 threads a node and with 8, and what is served in an overload
   idle      server cores with no requests, and then the waits at a twentieth of the peak; compare counts of -shards

@@ -22,6 +22,8 @@ var trials = map[string]func(context.Context) (string, error){
 	"peak-writes": hold(peakWrites),
 	"peak-reads":  hold(peakReads),
 
+	"drain":    drain,
+	"return":   staleReturn,
 	"feed":     followPeak,
 	"orders":   wayToOrder(orderByAdds).trial,
 	"replay":   replayInBulk,
