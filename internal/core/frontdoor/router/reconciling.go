@@ -55,10 +55,13 @@ func (w *writer) mayReplay(j *job, s *shard.Shard) bool {
 	return false
 }
 
+// replayStep spares a run the wait for the other region while that keeps up, since the run would stand still meanwhile.
 func (w *writer) replayStep(j *job) *shardpb.Command {
-	replay := &shardpb.ReplayClean{
-		Step: j.GetRequest().GetReplayStep(), Actor: j.Actor, Items: j.stepItems,
-		MayAwaitDelivery: w.lease.Standing().LinkUp,
+	step := j.GetRequest().GetReplayStep()
+	if step.AwaitDelivery && w.mirror.KeptUpSinceAsked(j.Group) {
+		step = step.CloneVT()
+		step.AwaitDelivery = false
 	}
+	replay := &shardpb.ReplayClean{Step: step, Actor: j.Actor, Items: j.stepItems, MayAwaitDelivery: w.lease.Standing().LinkUp}
 	return &shardpb.Command{Body: &shardpb.Command_ReplayClean{ReplayClean: replay}}
 }

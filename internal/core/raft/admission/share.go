@@ -7,7 +7,10 @@ import "time"
 // and more for each core that is to spare:
 //
 //   - Its pieces are spaced evenly, at a pace.
-//   - It may have a share under way. A client's write never waits behind more than that.
+//   - It may have a share under way, which is enough to keep that pace, and all that a stall can pile up.
+//
+// So it is a thin stream, of which a client's write meets one piece. Work that can be cut to any size is cut to a part
+// of what a write takes anyway.
 //
 // Its own work makes less spare, so it settles where it takes about as much as it leaves idle. Nothing is compared with
 // a usual latency, so nothing that has happened earlier can hold it back.
@@ -22,6 +25,11 @@ const (
 	// The assured share is what the node applies in shareTime. The least is one batch of the link.
 	shareTime       = 2500 * time.Microsecond
 	leastShare Cost = 64
+	// The part of a share that spare cores pay for lasts so many of clients' writes. A piece takes as long as one of those,
+	// and is then applied, and the next may wait for a round.
+	roundsInShare = 2
+	// A piece is applied in one part in piecesInRound of the time that a client's write takes.
+	piecesInRound = 2
 	// Beyond unprovenShare, it is no more than the node has lately finished in windowTime. The time that applying takes
 	// may be a small part of what a piece costs, and a node that took on too much would lose its lead.
 	unprovenShare Cost = 512
@@ -56,9 +64,12 @@ func (c *Control) spareSpeed() float64 {
 // share grows with the time that a round takes, but only where cores are to spare. Otherwise a long round is a sign of
 // full machines.
 func (c *Control) share() Cost {
-	seconds := max(shareTime.Seconds(), c.spareThreads()*min(c.writes.roundTime.mean, windowTime).Seconds())
+	seconds := shareTime.Seconds() + c.spareThreads()*roundsInShare*c.round().Seconds()
 	return min(max(leastShare, Cost(c.spareSpeed()*seconds)), c.mostShare())
 }
+
+// round is the time that a client's write takes, unless that is so long that it must have stalled.
+func (c *Control) round() time.Duration { return min(c.writes.roundTime.mean, windowTime) }
 
 func (c *Control) mostShare() Cost { return max(unprovenShare, c.window) }
 
@@ -109,7 +120,13 @@ func (l *TurnQueue) hasRoom() bool {
 }
 
 // Room is how much a turn should begin, if its work can be cut to any size.
-func (l *TurnQueue) Room() Cost { return max(l.window()-l.flying, leastShare) }
+func (l *TurnQueue) Room() Cost {
+	room := l.window() - l.flying
+	if c := l.control; c.clientsWrite() {
+		room = min(room, Cost(c.spareSpeed()*c.round().Seconds()/piecesInRound))
+	}
+	return max(room, leastShare)
+}
 
 func (c *Control) clientsWrite() bool { return c.m.Now().Sub(c.wrote) < period }
 

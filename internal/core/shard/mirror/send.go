@@ -45,6 +45,8 @@ type sender struct {
 	wanted, allotted int
 	waiters          []waiter
 	counted          counted
+	// askedAtEnd is the end of the outbox at the last KeptUpSinceAsked, or zero.
+	askedAtEnd uint64
 }
 
 type flight struct {
