@@ -8,6 +8,8 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"tidewell.dev/homeport/internal/core/shard/ledger"
 	"tidewell.dev/homeport/internal/core/shard/rules"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
@@ -221,6 +223,28 @@ func TestAnItemTooFarBackToForeseeIsNotCalledGuard(t *testing.T) {
 	bothSay(t, west, west, rules.ConflictGuard, rules.NoConflict, rules.ConflictEarlier, rules.ConflictEarlier)
 }
 
+func TestAPageSeesWhatHasChangedSinceThePageBefore(t *testing.T) {
+	for name, test := range map[string]struct {
+		change func(west *lone, first *pb.StrandedWrite)
+		want   pb.StrandedConflict
+	}{
+		"nothing":   {func(*lone, *pb.StrandedWrite) {}, rules.ConflictGuard},
+		"the stock": {func(west *lone, _ *pb.StrandedWrite) { west.put("stock", `{"n":4}`) }, rules.ConflictWritten},
+		"an item":   {(*lone).discard, rules.ConflictWritten},
+	} {
+		t.Run(name, func(t *testing.T) {
+			east, west, _ := shopping(t)
+			east.makeEach([]*pb.Op{takeStock(2), takeStock(2)})
+			strand(east, west, []*pb.Op{putOp("stock", `{"n":3}`)})
+			items := west.ledger()
+			test.change(west, west.listedAlone(items[0]))
+			if got := west.listedAlone(items[1]).Conflict; got != test.want {
+				t.Errorf("the second page says %v, want %v", got, test.want)
+			}
+		})
+	}
+}
+
 // shopStory has both regions place, cancel and pack orders, and restock. It knows nothing of the ledger's rules, and
 // can be told again from its seed, to see what else would have come of the same ledger.
 type shopStory struct {
@@ -310,7 +334,11 @@ func TestRandomLedgersSayWhatTheirReplaysWillDo(t *testing.T) {
 		seed += *firstStory
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			s := tellShopStory(t, seed)
-			listed, refused := s.ledger(), s.forceAll()
+			listed := s.ledger()
+			for _, item := range slices.Concat(listed, listed[len(listed)/2:]) {
+				s.require(proto.Equal(s.listedAlone(item), item), "a page of one item says otherwise", item)
+			}
+			refused := s.forceAll()
 
 			bulk := tellShopStory(t, seed)
 			step := &shardpb.ReplayClean{Step: &pb.ReplayStep{Order: 1}, Items: 100}

@@ -3,12 +3,14 @@ package reads
 import (
 	"bytes"
 	"cmp"
+	"slices"
 
 	"tidewell.dev/homeport/internal/core/shard/apply"
 	"tidewell.dev/homeport/internal/core/shard/ledger"
 	"tidewell.dev/homeport/internal/core/shard/rules"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 	"tidewell.dev/homeport/internal/release"
+	"tidewell.dev/homeport/internal/selfcheck"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
@@ -28,10 +30,13 @@ import (
 type forecaster struct {
 	*Reading
 	tenant string
-	// now has made nothing. The queues make the tenant's items, by force and as a bulk replay would.
-	now              *apply.Rehearsal
-	forced, unforced queue
+	// now has made nothing.
+	now *apply.Rehearsal
+	queues
 }
+
+// queues make a tenant's items, by force and as a bulk replay would. They may outlast a page (ledger_pause.go).
+type queues struct{ forced, unforced queue }
 
 // queue is a rehearsal that makes a tenant's items in order.
 type queue struct {
@@ -39,12 +44,24 @@ type queue struct {
 	force bool
 	next  []byte // the name from which on it has yet to try them
 	stuck bool
+	// tried counts its items. Until it goes on in another page, inherited is how many of them earlier pages tried.
+	tried, inherited int
+	// last is the outcome of the latest item that was asked about.
+	last     outcome
+	lastName []byte
+}
+
+// outcome is that of one replay.
+type outcome struct {
+	refused  bool
+	obstacle apply.Obstacle
 }
 
 // forecast takes an open write, described with the conflict of its verdict.
 func (f *forecaster) forecast(described *pb.StrandedWrite, name []byte) {
 	if tenant := apply.TenantOfItem(name); tenant != f.tenant {
-		*f = forecaster{Reading: f.Reading, tenant: tenant, forced: queue{force: true}}
+		*f = forecaster{Reading: f.Reading, tenant: tenant, queues: queues{forced: queue{force: true}}}
+		f.resume(name)
 	}
 	item, refusal := f.tryNow(name)
 	if item == nil {
@@ -58,7 +75,7 @@ func (f *forecaster) forecast(described *pb.StrandedWrite, name []byte) {
 	if !blocked && (described.Conflict == rules.NoConflict || !f.now.MayBecomeRefused(item)) {
 		return
 	}
-	inTurn := f.obstacleInTurn(name)
+	inTurn := f.obstacleInTurn(name, described.Conflict)
 	// A commit is to be made in place of the items that it resolves, and the rehearsal has made those.
 	standsIn := len(item.Write.Resolves) > 0 && inTurn != now
 	if inTurn != (apply.Obstacle{}) && !standsIn {
@@ -94,42 +111,63 @@ func (f *forecaster) tryNow(name []byte) (*shardpb.Item, *pb.Error) {
 }
 
 // obstacleInTurn returns what would refuse force once the earlier items are made, unless a bulk replay makes the item.
-func (f *forecaster) obstacleInTurn(name []byte) apply.Obstacle {
-	if !f.advance(&f.forced, name) {
+// No replay of an earlier item ends the verdict `written`.
+func (f *forecaster) obstacleInTurn(name []byte, verdict pb.StrandedConflict) apply.Obstacle {
+	inTurn, tried := f.tryInTurn(&f.forced, name)
+	written := verdict == rules.ConflictWritten
+	if !tried || inTurn.obstacle == (apply.Obstacle{}) || written && !selfcheck.On() {
+		return inTurn.obstacle
+	}
+	inBulk, tried := f.tryInTurn(&f.unforced, name)
+	if written && tried && !inBulk.refused {
+		panic("a bulk replay would make an item whose verdict is `written`")
+	}
+	if !written && !inBulk.refused {
 		return apply.Obstacle{}
 	}
-	item, refusal := f.forced.DryReplay(name, true)
-	inTurn := f.forced.ObstacleIn(refusal, item)
-	if f.failed(f.forced.Rehearsal) || inTurn == (apply.Obstacle{}) || !f.advance(&f.unforced, name) {
-		return apply.Obstacle{}
-	}
-	if _, refusal := f.unforced.DryReplay(name, false); f.failed(f.unforced.Rehearsal) || refusal == nil {
-		return apply.Obstacle{}
-	}
-	return inTurn
+	return inTurn.obstacle
 }
 
-// advance has a queue try the items before one, and reports whether it got that far.
-func (f *forecaster) advance(q *queue, to []byte) bool {
+// tryInTurn has a queue try the items up to one, and reports whether it got that far.
+func (f *forecaster) tryInTurn(q *queue, name []byte) (_ outcome, tried bool) {
 	if q.Rehearsal == nil {
 		q.Rehearsal, q.next = f.begin(), ledger.Prefix(f.tenant, 0, 0)
 	}
 	if q.stuck || q.Rehearsal == nil {
-		return false
+		return outcome{}, false
 	}
-	names := q.OpenBetween(q.next, to)
-	q.next, q.stuck = bytes.Clone(to), len(names) > apply.MostItemsAhead
-	for _, name := range names {
+	if bytes.Equal(name, q.lastName) { // It did not fit in the page before.
+		return q.last, true
+	}
+	earlier := q.OpenBetween(q.next, name)
+	q.stuck = q.inherited+len(earlier) > apply.MostItemsAhead
+	q.inherited = 0
+	for _, other := range earlier {
 		if q.stuck = q.stuck || !q.CanGoOn(); q.stuck {
 			break
 		}
-		// To force a creation would declare two tenants to be one.
-		if item := q.OpenItem(name); item != nil {
-			_ = q.Replay(item, q.force && !ledger.IsCreation(item)) // One that is refused stays open.
-		}
+		q.try(other)
 	}
-	q.stuck = f.failed(q.Rehearsal) || q.stuck
-	return !q.stuck
+	if !q.stuck {
+		q.last = q.try(name)
+		q.lastName, q.next = bytes.Clone(name), slices.Concat(name, []byte{0})
+	}
+	if q.stuck = f.failed(q.Rehearsal) || q.stuck; q.stuck {
+		return outcome{}, false
+	}
+	return q.last, true
+}
+
+// try makes an item, unless it is refused, and then it stays open.
+func (q *queue) try(name []byte) outcome {
+	q.tried++
+	item := q.OpenItem(name)
+	if item == nil {
+		return outcome{}
+	}
+	// To force a creation would declare two tenants to be one.
+	refusal := q.Replay(item, q.force && !ledger.IsCreation(item))
+	return outcome{refusal != nil, q.ObstacleIn(refusal, item)}
 }
 
 // failed reports whether a rehearsal could not read something. Damage ends only the rehearsal, and not the read.

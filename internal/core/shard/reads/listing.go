@@ -138,6 +138,9 @@ func (r *Reading) pageOfLedger(q *pb.ListStrandedRequest, scope *pb.TenantScope,
 		}
 		return list.Next == ""
 	})
+	if list.Next != "" && r.Err == nil {
+		forecasts.pause()
+	}
 	return list
 }
 

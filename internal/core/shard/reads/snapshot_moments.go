@@ -3,6 +3,7 @@ package reads
 import (
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"tidewell.dev/homeport/internal/core/shard/keyspace"
@@ -62,6 +63,10 @@ type Moments struct {
 	mu       sync.Mutex
 	held     []*moment // the oldest first
 	sweeping bool
+
+	// paused is the listing of the ledger that last ended a page (ledger_pause.go), or nil. pauses counts those.
+	paused atomic.Pointer[pausedListing]
+	pauses atomic.Uint64
 }
 
 // NewMoments takes the memory that they may hold together. One that is alone may take more.
