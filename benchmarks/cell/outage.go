@@ -56,9 +56,9 @@ func drain(ctx context.Context) (string, error) {
 		return "", errors.Join(err, errors.New("no backlog was drained"))
 	}
 	d, steady := report.Drains[0], report.Phases[1]
-	return fmt.Sprintf("%d events at %.0f a second; write %s; read p99 %.1f (%.1f); missed %.4f%%\n%s",
+	return fmt.Sprintf("%d events at %.0f a second; write %s; read p99 %.1f (%.1f); missed %.4f%% late %.1f\n%s",
 		d.Backlog, d.EventsPerS, besideSteady(d.WriteMs, steady), d.ReadMs.P99, steady.ReadMs.P99,
-		100*report.Phases[3].FailedShare, costs), nil
+		100*report.Phases[3].FailedShare, report.Phases[3].GeneratorLateMs.P99, costs), nil
 }
 
 // staleReturn has East die in a cut, and return under the peak.

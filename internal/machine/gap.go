@@ -2,6 +2,7 @@ package machine
 
 import (
 	"math"
+	"tidewell.dev/homeport/internal/lab"
 	"time"
 )
 
@@ -19,5 +20,6 @@ const (
 // when the gap grows as the root of the senders. What a batch adds to everybody's wait grows as the square of 1/spare,
 // so the best gap grows as 1/spare. See journal/decisions/one-rule-for-gaps.md.
 func Gap(unit time.Duration, senders int, spare float64) time.Duration {
+	spare += lab.Elastic * float64(lab.Taken.Load()) / 1000
 	return time.Duration(float64(unit) * math.Sqrt(float64(senders)) / min(max(spare, leastSpare), mostSpare))
 }

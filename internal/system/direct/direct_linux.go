@@ -6,6 +6,7 @@ import (
 	"os"
 	"strings"
 	"sync"
+	"tidewell.dev/homeport/internal/lab"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -48,7 +49,7 @@ func (fs *fileSystem) OpenReadWrite(name string) (vfs.File, error) {
 	var stat unix.Statx_t
 	// A kernel that does not tell leaves zeros. It has no disk whose sectors are larger than a page.
 	_ = unix.Statx(unix.AT_FDCWD, name, 0, unix.STATX_DIOALIGN, &stat)
-	if !takesBlocks(&stat) {
+	if lab.NoSync || !takesBlocks(&stat) {
 		return ordinary, nil
 	}
 	direct, err := os.OpenFile(name, os.O_WRONLY|unix.O_DIRECT|unix.O_DSYNC, 0)

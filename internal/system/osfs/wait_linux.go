@@ -2,6 +2,7 @@ package osfs
 
 import (
 	"syscall"
+	"tidewell.dev/homeport/internal/lab"
 	_ "unsafe" // for go:linkname
 )
 
@@ -18,6 +19,9 @@ func exitCall()
 
 // waitFor makes a system call that waits for the disk. None of its arguments may be a pointer.
 func waitFor(call, a, b, c, d uintptr) error {
+	if lab.NoSync {
+		return nil
+	}
 	errno := syscall.EINTR
 	for errno == syscall.EINTR {
 		errno = blockingCall(call, a, b, c, d)

@@ -7,6 +7,7 @@ package pace
 
 import (
 	"runtime"
+	"tidewell.dev/homeport/internal/lab"
 	"time"
 
 	"tidewell.dev/homeport/internal/system/threads"
@@ -35,7 +36,12 @@ func (debt Debt) share() float64 {
 func (debt Debt) NewJob() (rest func()) {
 	rested := time.Now()
 	var owed time.Duration // negative after a sleep that took longer than was asked
+	yielded := rested
 	return func() {
+		if time.Since(yielded) > 80*time.Microsecond {
+			lab.Yield()
+			yielded = time.Now()
+		}
 		if worked := time.Since(rested); worked >= stint {
 			// A long gap was spent waiting for the disk or a core, not working.
 			owed += time.Duration(float64(min(worked, 2*stint)) * (1/debt.share() - 1))

@@ -1,8 +1,10 @@
 package router
 
 import (
+	"tidewell.dev/homeport/internal/core/raft/admission"
 	"tidewell.dev/homeport/internal/core/shard"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
+	"tidewell.dev/homeport/internal/lab"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
@@ -23,6 +25,9 @@ func (w *writer) admitReplayStep(j *job, s *shard.Shard) {
 	await(func() {
 		if !j.answered() && w.mayReplay(j, s) {
 			cost := min(turns.Room(), replayCost*mostStepItems)
+			if lab.Piece > 0 {
+				cost = admission.Cost(lab.Piece)
+			}
 			j.stepItems = uint32(cost / replayCost)
 			turns.Begin(cost)
 			w.propose(j, s, func(r shard.Result) { turns.End(cost, r.Took) })

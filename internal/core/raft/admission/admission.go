@@ -22,6 +22,7 @@
 package admission
 
 import (
+	"tidewell.dev/homeport/internal/lab"
 	"time"
 
 	"tidewell.dev/homeport/internal/core/frontdoor/quota"
@@ -105,6 +106,8 @@ func (c *Control) finish(cost Cost) {
 	c.capacity = max(c.capacity*capacityDecay, float64(c.finished)/elapsed.Seconds())
 	c.window = max(leastWindow, Cost(c.capacity*windowTime.Seconds()))
 	c.writes.window = max(leastWindow, Cost(c.capacity*c.writes.roundTime.review().Seconds()))
+	lab.Taken.Store((lab.Taken.Load() + int64(1000*c.Spare.took/elapsed)) / 2)
+	c.Spare.took = 0
 	conditions := c.conditions()
 	c.speed, c.applying = float64(c.finished)/max(conditions.Applying-c.applying, time.Microsecond).Seconds(), conditions.Applying
 	c.finished, c.reviewed, c.spareCores = 0, now, conditions.SpareCores

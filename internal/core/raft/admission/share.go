@@ -1,6 +1,9 @@
 package admission
 
-import "time"
+import (
+	"tidewell.dev/homeport/internal/lab"
+	"time"
+)
 
 // While clients write, what can wait is bounded by the processor time that they leave on the fullest node of the cell.
 // That is mostly a follower, since followers serve the reads. It has two bounds, and each is a little that is assured
@@ -50,7 +53,7 @@ const (
 func (c *Control) appliedIn(d time.Duration) Cost { return max(leastShare, Cost(c.speed*d.Seconds())) }
 
 // spareThreads is how many may apply what can wait, beyond what is assured.
-func (c *Control) spareThreads() float64 { return min(partOfSpare*c.spareCores, mostApplying) }
+func (c *Control) spareThreads() float64 { return min(lab.Part*c.spareCores, mostApplying) }
 
 // spareSpeed is how much of what can wait one thread applies in a second. It is not the node's average, once it is known.
 // A client's write reads the record that it replaces, perhaps from the disk, and an entry of a backlog reads nothing.
@@ -78,6 +81,9 @@ func (c *Control) mostShare() Cost { return max(unprovenShare, c.window) }
 func (l *TurnQueue) space(cost Cost) {
 	if c := l.control; c.clientsWrite() {
 		pace := assuredSparePace + c.spareSpeed()*c.spareThreads()
+		if lab.Pace > 0 {
+			pace = lab.Pace
+		}
 		due := max(l.notBefore, l.began.Add(-max(c.writes.roundTime.mean, shareTime)))
 		l.notBefore = due.Add(min(time.Duration(float64(cost)/pace*float64(time.Second)), longestRest))
 	}

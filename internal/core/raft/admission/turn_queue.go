@@ -18,6 +18,7 @@ type TurnQueue struct {
 
 	// yields says that the turn queue keeps to a share while clients write (share.go).
 	yields bool
+	took   time.Duration
 	speed  speed
 	// began is when the latest work did, and notBefore is the soonest that more may.
 	began, notBefore machine.Instant
@@ -55,6 +56,7 @@ func (l *TurnQueue) End(cost Cost, took time.Duration) {
 	l.pieces--
 	if l.yields {
 		l.speed.add(cost, took)
+		l.took += took
 		l.rest()
 	}
 	l.control.finish(cost)

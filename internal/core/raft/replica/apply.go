@@ -3,6 +3,7 @@ package replica
 import (
 	"fmt"
 	"slices"
+	"tidewell.dev/homeport/internal/lab"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -83,7 +84,7 @@ func (h *Host) startApplying() {
 		case g.id == DirectoryGroup:
 			job.run()
 			job.finish()
-		case g.applier.lastJobTook >= ownWorkerTime || dataBytes(job.offered) >= ownWorkerBytes:
+		case g.applier.lastJobTook >= ownWorkerTime || dataBytes(job.offered) >= ownWorkerBytes || lab.Piece > 0 && len(job.offered) > 0 && noticeIn(job.offered[0]) != Need{}:
 			h.runJobs([]*applyJob{job})
 		default:
 			shared = append(shared, job)

@@ -6,6 +6,7 @@ import (
 
 	"tidewell.dev/homeport/internal/codec"
 	"tidewell.dev/homeport/internal/core/raft/replica/replicapb"
+	"tidewell.dev/homeport/internal/lab"
 	"tidewell.dev/homeport/internal/vfs"
 )
 
@@ -142,6 +143,9 @@ func (cp *checkpointer) awaitsCheckpoints() bool {
 // saveLargest keeps what is unsaved within its share of memory, and lets the shards that were held for it go on.
 func (h *Host) saveLargest() {
 	share := unsavedShare(h.config.MemoryBytes)
+	if lab.Unsaved > 0 {
+		share *= 3
+	}
 	if h.saves < mostSaves && h.store.Unsaved() > share+h.saves*share/mostSaves {
 		g := slices.MaxFunc(h.sorted, func(a, b *Group) int {
 			return cmp.Compare(a.checkpointer.due(), b.checkpointer.due())

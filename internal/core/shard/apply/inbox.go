@@ -3,6 +3,7 @@ package apply
 import (
 	"cmp"
 	"fmt"
+	"tidewell.dev/homeport/internal/lab"
 
 	"tidewell.dev/homeport/internal/core/shard/ownership"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
@@ -58,6 +59,9 @@ func (w *inboxWriter) receive(c *Change, b *shardpb.Batch) Result {
 	prefetched := false
 	for i, raw := range b.Entries {
 		c.lookAheadInBatch(b.Entries, i)
+		if i%24 == 23 {
+			lab.Yield()
+		}
 		c.mustExtendInbox(b.First + uint64(i))
 		letGo()
 		if fault := w.misfit(c, b, raw, e); fault != nil {

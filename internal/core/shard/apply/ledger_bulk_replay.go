@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"slices"
 	"strings"
+	"tidewell.dev/homeport/internal/lab"
 
 	"tidewell.dev/homeport/internal/core/shard/ledger"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
@@ -58,6 +59,9 @@ func (rs *resolver) ReplayClean(c *Change, r *shardpb.ReplayClean) *pb.ReplayedS
 	for i, name := range names {
 		if i%ItemsPrefetched == 0 {
 			c.prefetchRecordsOf(names[i:min(i+ItemsPrefetched, len(names))])
+		}
+		if i%4 == 3 {
+			lab.Yield()
 		}
 		c.LedgerMemo.NextItem()
 		item := &shardpb.Item{}
