@@ -69,6 +69,9 @@ func (o order) within(keys *arena, way direction, r engine.Range) cursor {
 	rest := o.sorted[keys.search(o.sorted, r.Start):]
 	c := cursor{keys: *keys, way: way, next: rest[:keys.searchNear(rest, r.End, 1)]}
 	for _, k := range o.fresh {
+		keys.want(k, len(r.Start))
+	}
+	for _, k := range o.fresh {
 		if r.Contains(keys.bytes(k)) {
 			c.other = append(c.other, k)
 		}

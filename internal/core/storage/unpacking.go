@@ -28,9 +28,8 @@ type Unpacking struct {
 
 // scanned is a key of a scan. It has its value, or else the place of that in the files.
 type scanned struct {
-	key, value []byte
-	place      segments.Place
-	hint       Hint
+	key, value, place []byte
+	hint              Hint
 }
 
 // longestRun is about as many entries as fit in the processor's first cache.
@@ -182,14 +181,17 @@ type unpackingScan struct {
 
 // take adds a key to the run, and visits that if it is long enough.
 func (c *unpackingScan) take(key, value []byte) bool {
-	found := scanned{key: key, value: value, hint: c.view.space.WantBucket(key)}
+	c.run = append(c.run, scanned{})
+	found := &c.run[len(c.run)-1]
+	found.key, found.value, found.hint = key, value, c.view.space.WantBucket(key)
 	if value == nil {
 		found.key = c.keep(key)
-		if value, found.place = c.saved.Locate(); value != nil {
-			found.value = c.keep(value)
+		if inline, place := c.saved.Lend(); inline != nil {
+			found.value = c.keep(inline)
+		} else {
+			found.place = c.keep(place)
 		}
 	}
-	c.run = append(c.run, found)
 	c.left--
 	return len(c.run) < longestRun && c.left != 0 || c.visitRun()
 }
@@ -232,7 +234,7 @@ func (c *unpackingScan) valueOf(found *scanned) (value []byte, err error) {
 	}
 	value = found.value
 	if value == nil {
-		value, err = c.saved.Read(found.key, found.place)
+		value, err = c.saved.Read(found.key, segments.PlaceOf(found.place))
 	}
 	if err != nil || c.offered == segments.ScannedValues {
 		return value, err

@@ -142,7 +142,7 @@ func (e *exchange) attend() {
 	e.attended = true
 }
 
-// nextTurn sends the answers so far and waits for another turn, unless the stream's next message may not wait for that.
+// nextTurn may send the answers so far, and waits for another turn, unless the stream's next message may not wait for that.
 // It reports whether it did.
 func (e *exchange) nextTurn() bool {
 	plain, is := e.wire.(*frameWire)
@@ -150,11 +150,23 @@ func (e *exchange) nextTurn() bool {
 		return false
 	}
 	e.noteIfSlow()
-	e.endTurn()
-	e.attend()
+	if e.maySendTogether() {
+		e.turn.End()
+	} else {
+		e.endTurn()
+		e.attend()
+	}
 	began := e.from.Begin(e.turn)
 	e.turnBegan = e.server.now()
 	return began
+}
+
+// maySendTogether reports whether the answers so far should wait for those of the next turn, to spare a packet.
+func (e *exchange) maySendTogether() bool {
+	bytes := e.queuedBytes()
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	return e.readGap >= sparingGap && e.openChanges == 0 && bytes < mostQueuedBytes/2
 }
 
 // A stream that has brought no write for readOnlyTime may fall behind for catchUpTime before its reads are spread over

@@ -28,9 +28,23 @@ func (r Record) AppendTo(b []byte) []byte {
 func ParseRecord(b []byte) (r Record) {
 	if len(b) > 0 {
 		r.Origin = pb.Region(b[0])
-		r.Compressed = Uvarints(b[1:], &r.Offset, &r.Epoch, &r.Seq)
+		r.Offset, b = cutUvarint(b[1:])
+		r.Epoch, b = cutUvarint(b)
+		r.Seq, r.Compressed = cutUvarint(b)
 	}
 	return r
+}
+
+// cutUvarint returns no rest if there is no whole number.
+func cutUvarint(b []byte) (number uint64, rest []byte) {
+	if len(b) > 0 && b[0] < 0x80 {
+		return uint64(b[0]), b[1:]
+	}
+	number, n := binary.Uvarint(b)
+	if n <= 0 {
+		return 0, nil
+	}
+	return number, b[n:]
 }
 
 // Uvarints reads numbers from the front of b and returns the rest, or nil if b is too short.

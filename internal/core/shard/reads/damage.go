@@ -24,10 +24,14 @@ func (r *Reading) errDamaged() *pb.Error {
 
 // shown parses a record for a client, and fails the read if that is a stand-in.
 func (r *Reading) shown(key, stored []byte) keyspace.Record {
+	r.refuseStandIn(key, stored)
+	return keyspace.ParseRecord(stored)
+}
+
+func (r *Reading) refuseStandIn(key, stored []byte) {
 	if keyspace.IsStandIn(stored) {
 		r.Check(&engine.Damage{Key: bytes.Clone(key), Cause: keyspace.ErrStandIn})
 	}
-	return keyspace.ParseRecord(stored)
 }
 
 // LostValues are some that are no longer worth waiting for, by key. Each has the length of its document, if it is a

@@ -201,7 +201,11 @@ func (r *Reading) document(tenant string, compressed []byte) []byte {
 		r.documents = make([]byte, 0, min(2*max(cap(r.documents), room), sharedDocumentBytes))
 	}
 	start := len(r.documents)
-	r.documents = r.AppendDecompressed(r.documents, tenant, compressed)
+	if compression.IsPlain(compressed) {
+		r.documents = append(r.documents, compressed...)
+	} else {
+		r.documents = r.AppendDecompressed(r.documents, tenant, compressed)
+	}
 	return r.documents[start:len(r.documents):len(r.documents)]
 }
 

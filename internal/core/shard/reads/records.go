@@ -75,17 +75,21 @@ func (r *Reading) pageOfList(q *pb.ListRequest, from storage.Reader, moment stri
 
 func (r *Reading) pageOfRecords(q *pb.ListRequest, from storage.Reader, moment string) *pb.ListResponse {
 	room := apply.NewPage(q.Limit)
-	list := &pb.ListResponse{Items: make([]*pb.Record, 0, min(room.Items, sharedRecords))}
-	skip := len(r.Record(q.Tenant, ""))
+	list := r.newPage(room.Items)
 	first, end := spanOf(q)
-	span := storage.Span{Start: r.Record(q.Tenant, first), End: r.Record(q.Tenant, end), Backward: q.Reverse}
+	r.key = r.AppendRecord(r.key[:0], q.Tenant, first)
+	skip, startBytes := len(r.key)-len(first), len(r.key)
+	r.key = r.AppendRecord(r.key, q.Tenant, end)
+	span := storage.Span{Start: r.key[:startBytes], End: r.key[startBytes:], Backward: q.Reverse}
 	span.Expected = room.Items + 1 // The last only shows where the next page begins.
 	r.scanRecords(from, q.Tenant, span, func(key, stored []byte) bool {
-		if !room.TakeWhole(shownSize(key, stored)) {
-			list.Next = pb.ListCursor{Key: string(key[skip:]), Moment: moment}.String()
+		rec := keyspace.ParseRecord(stored)
+		if !room.TakeWhole(sizeInPage(key, rec)) {
+			list.Next = pb.ListCursor{Key: r.text(key[skip:]), Moment: moment}.String()
 			return false
 		}
-		list.Items = append(list.Items, r.describeRecord(q.Tenant, r.text(key[skip:]), r.shown(key, stored)))
+		r.refuseStandIn(key, stored)
+		list.Items = append(list.Items, r.describeRecord(q.Tenant, r.text(key[skip:]), rec))
 		return true
 	})
 	return list
@@ -124,8 +128,10 @@ func (r *Reading) RecordsNamed(tenant string, names []string) []*pb.Record {
 }
 
 // shownSize returns what a stored record takes of a page.
-func shownSize(key, stored []byte) int {
-	return compression.Size(keyspace.ParseRecord(stored).Compressed) + len(key) + limits.DecodedItemBytes
+func shownSize(key, stored []byte) int { return sizeInPage(key, keyspace.ParseRecord(stored)) }
+
+func sizeInPage(key []byte, rec keyspace.Record) int {
+	return compression.Size(rec.Compressed) + len(key) + limits.DecodedItemBytes
 }
 
 func (r *Reading) describeRecord(tenant, name string, rec keyspace.Record) *pb.Record {

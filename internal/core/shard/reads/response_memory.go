@@ -1,6 +1,7 @@
 package reads
 
 import (
+	"slices"
 	"strings"
 
 	"tidewell.dev/homeport/internal/core/shard/ownership"
@@ -12,8 +13,10 @@ import (
 type responseMemory struct {
 	// texts is never overwritten. A clone of a response shares its strings.
 	texts strings.Builder
-	// records is overwritten by the next read.
+	// These are overwritten by the next read.
 	records []pb.Record
+	page    pb.ListResponse
+	items   []*pb.Record
 	// tokens has those that were lately made, by their offsets, or is nil. Half of all gets are of a few hundred tenants.
 	tokens *[keptTokens]madeToken
 }
@@ -32,6 +35,18 @@ const (
 func (m *responseMemory) beginRead() {
 	clear(m.records)
 	m.records = m.records[:0]
+	if m.page.Items != nil {
+		clear(m.items)
+		m.page = pb.ListResponse{}
+	}
+}
+
+// newPage takes the place of any other page of the same read.
+func (m *responseMemory) newPage(items int) *pb.ListResponse {
+	items = min(items, sharedRecords)
+	m.items = slices.Grow(m.items[:0], items)[:items]
+	m.page = pb.ListResponse{Items: m.items[:0:items]}
+	return &m.page
 }
 
 func (m *responseMemory) text(b []byte) string {

@@ -129,6 +129,17 @@ func (it *Iterator) Locate() ([]byte, Place) {
 	return nil, Place{it.payload.location()}
 }
 
+// Lend is Locate for a reader that seldom needs the place. It lends bytes that PlaceOf can make one of.
+func (it *Iterator) Lend() (value, place []byte) {
+	if it.payload.inline() {
+		return it.payload.value(), nil
+	}
+	return nil, it.payload
+}
+
+// PlaceOf takes a copy of what Lend returned.
+func PlaceOf(lent []byte) Place { return Place{payload(lent).location()} }
+
 // Read is the second half, for this key or an earlier one. It lends its bytes until the next Read.
 func (it *Iterator) Read(key []byte, p Place) ([]byte, error) {
 	return it.values.read(it.version, key, p.at, it.backward)
