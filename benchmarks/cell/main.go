@@ -41,7 +41,7 @@ var (
 	shards   = flag.Int("shards", 0, "the shards (default: as homeport local chooses)")
 	cores    = flag.String("cores", "", "the cores of each of the six nodes, such as \"0-1 2-3 4-5 6-7 8-9 10-11\"")
 	memory   = flag.String("memory", "", "each node's memory budget (default: as homeport local chooses)")
-	profiles = flag.String("profiles", "", "a folder for the CPU and allocation profiles of a leader and a follower")
+	profiles = flag.String("profiles", "", "a folder for the profiles of a leader, a follower and the generator")
 	basePort = flag.Int("base-port", 8100, "the first of the 1,000 ports that it may use")
 )
 

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -8,6 +9,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"runtime/pprof"
 	"strconv"
 	"strings"
 	"time"
@@ -50,6 +52,7 @@ func (c *cluster) watchNodes(ctx context.Context, trial string, length time.Dura
 	}
 	var watchers errgroup.Group
 	if *profiles != "" {
+		watchers.Go(func() error { return profileSelf(ctx, length, trial+"-generator-cpu.pprof") })
 		for role, node := range byRole {
 			name := trial + "-" + role
 			watchers.Go(func() error { return c.profile(ctx, node, "profile", length, name+"-cpu.pprof") })
@@ -112,6 +115,20 @@ func (c *cluster) profile(
 	if err != nil {
 		return err
 	}
+	return saveProfile(file, content)
+}
+
+func profileSelf(ctx context.Context, length time.Duration, file string) error {
+	var content bytes.Buffer
+	if err := pprof.StartCPUProfile(&content); err != nil {
+		return err
+	}
+	clock.Sleep(ctx, length)
+	pprof.StopCPUProfile()
+	return saveProfile(file, content.Bytes())
+}
+
+func saveProfile(file string, content []byte) error {
 	if err := os.MkdirAll(*profiles, 0o750); err != nil {
 		return err
 	}
