@@ -33,6 +33,9 @@ func (c *crowd) join(k *call) (allAboard bool) {
 	return c.queued.Add(1) >= max(c.largest.Load(), c.earlier.Load())
 }
 
+// allWait reports whether as many calls are under way as have lately been at once.
+func (c *crowd) allWait() bool { return c.underWay.Load() >= max(c.largest.Load(), c.earlier.Load()) }
+
 // depart counts calls that have left a queue.
 func (c *crowd) depart(calls ...*call) { c.queued.Add(-countCrowd(calls)) }
 

@@ -68,6 +68,7 @@ func (n *node) sweep(now time.Time) {
 	n.speed.fade()
 	// A node that is behind may be sent no calls, so only a ping would show that it has caught up.
 	if n.owed.Load() == 0 && n.quiet.Load() == 0 && n.behind.Load() == nil && !n.noNodes.Load() {
+		n.parked.Store(0)
 		return
 	}
 	quiet := int(n.quiet.Add(1))
@@ -92,7 +93,12 @@ func (n *node) sweep(now time.Time) {
 	}
 	ticks := n.unsweptTicks
 	n.unsweptTicks = 0
+	parked, longAgo := int32(0), now.Sub(programStart)-tick
+	defer func() { n.parked.Store(parked) }()
 	n.takeBack(func(k *call, sent bool) bool {
+		if sent && k.hasToken && k.left < longAgo && quiet < ticksToPing {
+			parked++
+		}
 		if now.After(k.deadline) || !sent && now.After(k.expiry) || k.abandoned() {
 			return true
 		}

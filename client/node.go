@@ -29,6 +29,7 @@ type node struct {
 	// For choosing a node without a lock.
 	speed                  speed
 	copesUntil, shedsUntil atomic.Int64 // by clock; shortly after it last served a read, and last refused one as overloaded
+	parked                 atomic.Int32 // of what it owes, the reads that have long waited for their tokens
 	askedGaps              struct{ reads, writes atomic.Int64 }
 	behind                 atomic.Pointer[[]uint32] // the shards that it last said it is behind in, or nil
 	busyUntil              atomic.Int64             // by clock; shortly after it last said that writes keep it busy

@@ -202,3 +202,19 @@ func TestALateAnswerFindsNoLaterCall(t *testing.T) {
 		t.Error("an answer found another's call")
 	}
 }
+
+func TestReadsThatWaitForTheirTokensSendNoOthersToTheLeader(t *testing.T) {
+	c := &cluster{ctx: t.Context()}
+	r, now := newRegion(c, pb.East, nil), time.Now().Add(time.Second)
+	leader, follower := newNode(r, "leader"), newNode(r, "follower")
+	for range 2 * slackCalls {
+		follower.owed.Add(1)
+		follower.sent.add(&call{cluster: c, region: r, tenant: "acme", hasToken: true, deadline: now.Add(time.Hour)})
+	}
+	follower.sweep(now)
+	for range 100 {
+		if reader([]*node{leader, follower}, 0, nil) != follower {
+			t.Fatal("a read went to the leader")
+		}
+	}
+}

@@ -26,9 +26,12 @@ func (s *speed) observe(took time.Duration) {
 // fade runs once a tick, so that a node that is passed over is in time tried again.
 func (s *speed) fade() { s.mean.Add(-s.mean.Load() / 64) }
 
+// backlog is what the node owes for want of time. In a cut, thousands of reads may wait there for the other region.
+func (n *node) backlog() int32 { return max(0, n.owed.Load()-n.parked.Load()) }
+
 func (n *node) keepsUpWith(others []*node, shard uint32) bool {
 	return !slices.ContainsFunc(others, func(other *node) bool {
-		lags := n.owed.Load() > 2*other.owed.Load()+slackCalls || n.speed.get() > other.speed.get()*3/2+slackTime
+		lags := n.backlog() > 2*other.backlog()+slackCalls || n.speed.get() > other.speed.get()*3/2+slackTime
 		return lags && other.serves(shard)
 	})
 }
@@ -62,7 +65,7 @@ type raffle struct {
 
 func (r *raffle) enter(n *node, handicap time.Duration) {
 	const usualBatch = 32
-	burden := float64(n.speed.get()+handicap+time.Millisecond) * float64(n.owed.Load()+usualBatch)
+	burden := float64(n.speed.get()+handicap+time.Millisecond) * float64(n.backlog()+usualBatch)
 	weight := 1 / (burden * burden)
 	r.total += weight
 	if rand.Float64()*r.total < weight {
@@ -88,7 +91,7 @@ func reader(replicas []*node, shard uint32, avoid *node) *node {
 	leader, followers := replicas[0], replicas[1:]
 	usable := func(n *node) bool { return n != avoid && n.serves(shard) }
 	for _, n := range followers {
-		if n.boarding.Load() && usable(n) && n.owed.Load() < slackCalls {
+		if n.boarding.Load() && usable(n) && n.backlog() < slackCalls {
 			return n
 		}
 	}
@@ -99,7 +102,7 @@ func reader(replicas []*node, shard uint32, avoid *node) *node {
 			continue
 		}
 		serving++
-		if n.owed.Load() < slackCalls {
+		if n.backlog() < slackCalls {
 			quickest = min(quickest, n.speed.get())
 		}
 		if avoid != nil || n.keepsUpWith(followers, shard) {
@@ -107,7 +110,7 @@ func reader(replicas []*node, shard uint32, avoid *node) *node {
 		}
 	}
 	if handicap := leader.handicap(serving); usable(leader) && (quickest > handicap || draw.drawn == nil) {
-		if leader.hasReads.Load() && leader.owed.Load() < slackCalls {
+		if leader.hasReads.Load() && leader.backlog() < slackCalls {
 			return leader
 		}
 		draw.enter(leader, handicap)

@@ -65,6 +65,9 @@ func (n *node) schedule(k *call) {
 		n.table, n.gap = n.timetableFor(k)
 		n.due = min(n.due, n.table.book(now, n.gap))
 	}
+	if n.region.crowd.allWait() { // A second gap would gather nothing.
+		n.unanswered = false
+	}
 	// The alarm may be a millisecond late in a process that has idle threads, which is several short gaps.
 	switch leaves := n.leavesAt(); {
 	case now >= leaves || len(n.queue) == n.ample():

@@ -113,6 +113,16 @@ func TestABatchThatFollowsAnotherWaitsForAnAnswerOrForASecondGap(t *testing.T) {
 	}
 }
 
+func TestAPoolOfWorkersThatAllWaitIsNotHeldForASecondGap(t *testing.T) {
+	n := newSlowRegion(t).a
+	if !leaves(n) || leaves(n) {
+		t.Fatal("the first of two workers waits, or the second does not")
+	}
+	if wait := n.wait(clock()); wait > time.Hour {
+		t.Errorf("the second waits for %v", wait)
+	}
+}
+
 func TestAReadThatGoesToTheLeaderForItsTokenTravelsWithTheWrites(t *testing.T) {
 	r := newSlowRegion(t)
 	r.a.region.routes.Store(&routes{shards: [][]*node{{r.b, r.a}}})

@@ -15,6 +15,7 @@ Both ends take turns. A node that asks for a gap of 1.5 ms or more sends a clien
 Reads at a leader ride with the next round. A caller that waits for each answer is never held, and nor are 16 answers.
 
 At the client, a batch that follows an unanswered one takes two places in the timetable, and one that is within half a gap of its time leaves when an answer comes. Reads for the leader go by the writes' timetable.
+A pool of workers that all wait is spared the second gap. Without that, eight writers made 1,090 puts a second against 1,310 before and 1,340 with it, in turns of 300 ms on four full cores.
 
 | Option | Verdict |
 |---|---|

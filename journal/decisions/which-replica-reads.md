@@ -13,7 +13,7 @@ Reading the client showed three faults. None was isolated on those machines.
 
 ## The choice
 
-A batch's follower is drawn by the inverse square of its burden: how long its reads have lately taken, times the answers that it owes. The slowest read of each packet is what is timed, since hot records hid the others.
+A batch's follower is drawn by the inverse square of its burden: how long its reads have lately taken, times the answers that it owes, less those that have long waited for a token. The slowest read of each packet is what is timed, since hot records hid the others.
 The leader joins the draw once no follower is quicker than its handicap, which is 10 ms, or 30 if its machine is full. A read that is shed goes at once, and for free, to a replica that has served reads in the last
 quarter second and shed none. If all shed, nothing is retried that was not before.
 
