@@ -19,6 +19,8 @@ const (
 	slowFactor   = 2.5
 	// A handover costs the group's writes more than a slow moment does, so slowness must last.
 	slowTimeout = 2 * time.Second
+	// A good period makes up for so many bad ones. It must not for all, since a node whose waits vary has one now and then.
+	goodWeight = 2
 	// A node looks faster once it leads nothing, so only leading again can show whether it has recovered. Under load
 	// each try costs two handovers a group, so it comes after minutes, and four times later after each relapse.
 	shortestRest = 4 * time.Minute
@@ -121,7 +123,7 @@ func (s *slowness) review(elapsed time.Duration, behind, leads, quiet bool) (exc
 	}
 	switch {
 	case !behind:
-		s.slowFor = 0
+		s.slowFor = max(min(s.slowFor, slowTimeout)-goodWeight*elapsed, 0)
 	case s.excuse():
 		return leads
 	default:
