@@ -56,6 +56,8 @@ type Machine interface {
 	Go(work, done func())
 	// Compute is Go for work that waits for the disk only if what it reads is not in memory.
 	Compute(work, done func())
+	// Background is Compute for work that nobody waits for. Whatever has arrived by then goes first.
+	Background(work, done func())
 	// Fail ends the process at once, as after a failed fsync. It does not return. Safe from any goroutine.
 	Fail(err error)
 }

@@ -7,10 +7,11 @@ import "time"
 type Throttle struct {
 	Gap time.Duration
 
-	m     Machine
-	run   func()
-	last  Instant
-	armed bool
+	m      Machine
+	run    func()
+	last   Instant
+	armed  bool
+	serial int
 }
 
 // NewThrottle returns a throttle of f.
@@ -30,8 +31,19 @@ func (t *Throttle) Kick() {
 	}
 	t.armed = true
 	if wait := t.last.Add(t.Gap).Sub(t.m.Now()); wait > 0 {
-		t.m.After(wait, t.run)
+		serial := t.serial
+		t.m.After(wait, func() {
+			if serial == t.serial {
+				t.run()
+			}
+		})
 	} else {
 		t.m.Soon(t.run)
 	}
+}
+
+// RunNow runs the function without waiting for the gap.
+func (t *Throttle) RunNow() {
+	t.serial++
+	t.run()
 }

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"tidewell.dev/homeport/internal/knob"
 	"tidewell.dev/homeport/internal/machine"
 	"tidewell.dev/homeport/internal/system/clock"
 )
@@ -114,6 +115,7 @@ func (l *loop) run() {
 	var events []event
 	for {
 		began := clock.Now()
+		first := began
 		l.mutex.Lock()
 		events, l.arrived = l.arrived, events[:0]
 		l.asleep = false
@@ -131,12 +133,28 @@ func (l *loop) run() {
 			}
 		}
 		clear(events)
+		for i := 0; i < knob.Get('s') && len(events) > 0; i++ {
+			l.mutex.Lock()
+			events, l.arrived = l.arrived, events[:0]
+			l.mutex.Unlock()
+			for _, e := range events {
+				if e.forCallers {
+					l.backlog = append(l.backlog, e)
+				} else {
+					l.deliver(e)
+				}
+			}
+			clear(events)
+		}
+		if knob.On('c') {
+			began = l.serveCallers(began)
+		}
 		for l.timers.next() <= began {
 			l.timers.take()()
 		}
 		now := l.serveCallers(began)
 
-		l.metrics.turns.Observe(now.Sub(began).Seconds())
+		l.metrics.turns.Observe(now.Sub(first).Seconds())
 		l.rest(now)
 	}
 }

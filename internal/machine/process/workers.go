@@ -1,8 +1,12 @@
 package process
 
 import (
+	"runtime"
 	"sync"
 	"sync/atomic"
+
+	"tidewell.dev/homeport/internal/knob"
+	"tidewell.dev/homeport/internal/system/quiet"
 )
 
 // keptWorkers is how many goroutines wait for more work once done. A new one must grow its stack to
@@ -27,6 +31,15 @@ func (w *workers) Go(work, done func()) {
 }
 
 func (w *workers) Compute(work, done func()) { w.Go(work, done) }
+
+func (w *workers) Background(work, done func()) {
+	w.Go(func() {
+		if runtime.GOMAXPROCS(0) <= knob.Get('y') {
+			quiet.GiveWay()
+		}
+		work()
+	}, done)
+}
 
 func (w *workers) start(job func()) {
 	w.all.Add(1)

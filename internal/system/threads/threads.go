@@ -9,11 +9,13 @@
 package threads
 
 import (
+	"cmp"
 	"context"
 	"math"
 	"runtime"
 	"time"
 
+	"tidewell.dev/homeport/internal/knob"
 	"tidewell.dev/homeport/internal/system/usage"
 )
 
@@ -49,7 +51,9 @@ func Govern(ctx context.Context, least int, resize func(processors int)) {
 				resize(Limit())
 			}
 		}
-		runtime.GOMAXPROCS(g.threads)
+		if runtime.GOMAXPROCS(cmp.Or(knob.Get('t'), g.threads)); knob.On('t') {
+			g.threads = knob.Get('t')
+		}
 	}
 }
 

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -11,6 +12,7 @@ import (
 	"tidewell.dev/homeport/internal/core/raft/replica/replicapb"
 	"tidewell.dev/homeport/internal/core/raft/wal"
 	"tidewell.dev/homeport/internal/core/storage"
+	"tidewell.dev/homeport/internal/knob"
 	"tidewell.dev/homeport/internal/machine"
 )
 
@@ -72,6 +74,7 @@ type applier struct {
 
 // startApplying starts a job for each group that has entries to apply, and may.
 func (h *Host) startApplying() {
+	h.startLumpPiece()
 	var shared []*applyJob
 	var sharedTime time.Duration
 	waiting := h.unapplied
@@ -83,13 +86,16 @@ func (h *Host) startApplying() {
 		case g.id == DirectoryGroup:
 			job.run()
 			job.finish()
+		case knob.On('i') && g.lead != nil && dataBytes(job.offered) < 8<<10:
+			job.run()
+			job.finish()
 		case g.applier.lastJobTook >= ownWorkerTime || dataBytes(job.offered) >= ownWorkerBytes:
 			h.runJobs([]*applyJob{job})
 		default:
 			shared = append(shared, job)
 			sharedTime += g.applier.lastJobTook
 		}
-		full := sharedTime >= followerSharedTime || sharedTime >= leaderSharedTime && g.lead != nil
+		full := sharedTime >= followerSharedTime || sharedTime >= cmp.Or(time.Duration(knob.Get('w'))*time.Microsecond, leaderSharedTime) && g.lead != nil
 		if full && h.m.Cores() > 2 {
 			h.runJobs(shared)
 			shared, sharedTime = nil, 0
@@ -133,8 +139,45 @@ func (ap *applier) nextJob() *applyJob {
 	return job
 }
 
-func (h *Host) runJobs(jobs []*applyJob) {
-	h.m.Compute(h.whileOpen(func() {
+func (h *Host) startLumpPiece() {
+	l := &h.lumps
+	for len(l.released) > 0 && (l.running == 0 || h.m.Now() >= l.releasedAt.Add(lumpTime*3/4) || h.m.Now() < l.hurriedUntil) {
+		var jobs []*applyJob
+		for took := time.Duration(0); len(l.released) > 0 && took < time.Duration(knob.Get('l'))*time.Microsecond; l.released = l.released[1:] {
+			g := l.released[0]
+			g.applier.inLump = false
+			if job := g.applier.nextJob(); job != nil {
+				jobs = append(jobs, job)
+				took += g.applier.lastJobTook
+			}
+		}
+		if !knob.On('l') {
+			for _, g := range l.released {
+				g.applier.inLump = false
+				g.applier.applySoon()
+			}
+			l.released = nil
+			h.turnSoon()
+		}
+		if len(jobs) > 0 {
+			l.running++
+			h.runJobsBy(func(work, done func()) {
+				h.m.Background(work, func() {
+					l.running--
+					if !h.closed {
+						h.startLumpPiece()
+					}
+					done()
+				})
+			}, jobs)
+		}
+	}
+}
+
+func (h *Host) runJobs(jobs []*applyJob) { h.runJobsBy(h.m.Compute, jobs) }
+
+func (h *Host) runJobsBy(start func(work, done func()), jobs []*applyJob) {
+	start(h.whileOpen(func() {
 		h.prefetch(jobs)
 		for _, job := range jobs {
 			job.run()

@@ -94,20 +94,21 @@ type Host struct {
 	config Config
 	name   string
 
-	folder     *folder.Folder
-	reserve    *folder.Reserve
-	store      *storage.Store
-	logs       *wal.Log
-	syncer     syncer
-	watermark  watermark
-	commitTime time.Duration
-	rounds     *machine.Throttle
-	proposing  []*Group // in the next round
-	lingering  []*Group // for a later one
-	cadence    cadence
-	lumps      lumps
-	readBacks  readBackQueue
-	scans      keyScans
+	folder          *folder.Folder
+	reserve         *folder.Reserve
+	store           *storage.Store
+	logs            *wal.Log
+	syncer          syncer
+	watermark       watermark
+	commitTime      time.Duration
+	rounds          *machine.Throttle
+	proposing       []*Group // in the next round
+	lingering       []*Group // for a later one
+	cadence         cadence
+	roundAwaitsSync bool
+	lumps           lumps
+	readBacks       readBackQueue
+	scans           keyScans
 
 	judge     health.Judge
 	verdict   health.Verdict  // at the last tick

@@ -7,6 +7,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"tidewell.dev/homeport/internal/core/raft/wal"
+	"tidewell.dev/homeport/internal/knob"
 	"tidewell.dev/homeport/internal/limits"
 	"tidewell.dev/homeport/internal/machine"
 )
@@ -63,8 +64,11 @@ func (p *peer) takesLumps(now machine.Instant) bool {
 
 // lumps is what a follower has put off applying.
 type lumps struct {
-	host    *Host
-	waiting []*Group
+	host       *Host
+	waiting    []*Group
+	released   []*Group
+	releasedAt machine.Instant
+	running    int
 	// cadence is that of the batches which its leaders send.
 	cadence cadence
 	// due says that they are applied in this turn, and by is the latest that they will be.
@@ -117,7 +121,13 @@ func (l *lumps) releaseIfDue() {
 		return
 	}
 	now := h.m.Now()
-	if due || now >= l.by || !h.isBusy(l.cadence, now) || now < l.hurriedUntil || h.lacksRoomForLumps() {
+	if (due || now >= l.by) && knob.On('l') {
+		if len(l.released) == 0 {
+			l.releasedAt = now
+		}
+		l.released = append(l.released, l.waiting...)
+		l.waiting = l.waiting[:0]
+	} else if due || now >= l.by || !h.isBusy(l.cadence, now) || now < l.hurriedUntil || h.lacksRoomForLumps() {
 		for _, g := range l.waiting {
 			g.applier.inLump = false
 			g.applier.applySoon()

@@ -3,6 +3,7 @@ package replica
 import (
 	"time"
 
+	"tidewell.dev/homeport/internal/knob"
 	"tidewell.dev/homeport/internal/machine"
 )
 
@@ -27,6 +28,9 @@ const (
 )
 
 func (h *Host) roundTime() time.Duration {
+	if knob.On('r') {
+		return time.Duration(knob.Get('r')) * time.Microsecond
+	}
 	return max(shortestRound, min(h.commitTime*3/4, machine.Gap(unitRound, 1, h.m.Spare())))
 }
 
@@ -71,6 +75,14 @@ func (h *Host) endLingering() {
 }
 
 func (h *Host) round() {
+	if s := &h.syncer; knob.On('g') && s.busySince != 0 && h.m.Now().Sub(s.began) < 2*h.commitTime {
+		if !h.roundAwaitsSync {
+			h.roundAwaitsSync = true
+		}
+		h.rounds.Kick()
+		return
+	}
+	h.roundAwaitsSync = false
 	h.cadence.noteRound(h.m.Now())
 	for _, g := range h.proposing {
 		g.pipeline.inRound = false

@@ -9,6 +9,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"tidewell.dev/homeport/internal/core/raft/wal"
+	"tidewell.dev/homeport/internal/knob"
 	"tidewell.dev/homeport/internal/machine"
 )
 
@@ -81,7 +82,7 @@ func (rep *replicator) canSpare(to *peer, m *raftpb.Message) bool {
 		return false
 	}
 	isNew := len(m.Entries) == 1 && m.GetIndex() >= m.GetCommit()
-	return isNew && wal.HoldsProposals(m.Entries[0].GetData()) && to.Heard() && other.Up() && to.takesLumps(rep.host.m.Now())
+	return !knob.On('b') && isNew && wal.HoldsProposals(m.Entries[0].GetData()) && to.Heard() && other.Up() && to.takesLumps(rep.host.m.Now())
 }
 
 // withhold keeps an append for the standby's next lump.

@@ -107,6 +107,9 @@ func (s *syncer) start() {
 		h.judge.Synced(ended.Sub(began), turnaround)
 		h.m.ObserveSync(turnaround)
 		s.release()
+		if h.roundAwaitsSync {
+			h.rounds.RunNow()
+		}
 		h.turnSoon()
 	})
 }
