@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"tidewell.dev/homeport/internal/knob"
 	"tidewell.dev/homeport/internal/machine"
 	"tidewell.dev/homeport/internal/system/clock"
 	"tidewell.dev/homeport/internal/system/threads"
@@ -113,7 +114,15 @@ func (l *loop) run() {
 	defer close(l.stopped)
 	defer l.alarm.Close()
 	defer l.expectAt(never)
+	locked := false
 	for {
+		if knob.On('P') != locked {
+			if locked = !locked; locked {
+				runtime.LockOSThread()
+			} else {
+				runtime.UnlockOSThread()
+			}
+		}
 		began := clock.Now()
 		// The second pass is for what the first has put off, such as sending the answers that it made.
 		for range 2 {

@@ -5,10 +5,12 @@ import (
 
 	"tidewell.dev/homeport/internal/core/frontdoor/quota"
 	"tidewell.dev/homeport/internal/core/shard/reads"
+	"tidewell.dev/homeport/internal/knob"
 	"tidewell.dev/homeport/internal/limits"
 	"tidewell.dev/homeport/internal/machine"
 	"tidewell.dev/homeport/internal/node/api/gate"
 	"tidewell.dev/homeport/internal/node/api/validate"
+	"tidewell.dev/homeport/internal/system/threads"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
@@ -151,8 +153,13 @@ func (a *attempt) readForATurn() {
 		return
 	}
 	defer s.endAtOnce(e.turn)
+	since := a.now
 	for a.hasMore() && !a.usedUp && !a.hog.found {
 		if a.taken == len(a.requests) {
+			if knob.On('R') && s.now().Sub(since) > 250000 {
+				threads.GiveWay()
+				since = s.now()
+			}
 			a.decodeRun()
 		}
 		s.tryReads(a.requests[a.taken:], a.take)

@@ -1,11 +1,14 @@
 package threads
 
 import (
+	"cmp"
 	"os"
 	"syscall"
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"tidewell.dev/homeport/internal/knob"
 )
 
 // Go's monitor thread sleeps for 20 µs at a time whenever a process has lately made an ordinary system call and is not
@@ -33,7 +36,7 @@ func SlowMonitor() {
 
 // KeepPrompt takes the monitor's slack from the calling thread, which may have inherited it. Go does not say when it
 // starts a thread, so whoever is handed from one to another calls this now and then.
-func KeepPrompt() { setSlack(usualSlack) }
+func KeepPrompt() { setSlack(cmp.Or(time.Duration(knob.Get('k')), usualSlack)) }
 
 func setSlack(slack time.Duration) {
 	_, _, _ = syscall.RawSyscall(unix.SYS_PRCTL, unix.PR_SET_TIMERSLACK, uintptr(slack), 0)

@@ -10,11 +10,13 @@
 package threads
 
 import (
+	"cmp"
 	"context"
 	"math"
 	"runtime"
 	"time"
 
+	"tidewell.dev/homeport/internal/knob"
 	"tidewell.dev/homeport/internal/system/usage"
 )
 
@@ -56,6 +58,10 @@ func Govern(ctx context.Context, least int, resize func(processors int)) {
 				g = newGovernor(Limit(), countCores())
 				resize(Limit())
 			}
+		}
+		g.threads = cmp.Or(knob.Get('t'), g.threads)
+		if knob.On('T') && g.threads == 1 {
+			g.threads = knob.Get('T')
 		}
 		if collector.mayRun() {
 			runtime.GOMAXPROCS(max(g.threads, min(2, g.most)))

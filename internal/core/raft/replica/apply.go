@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -11,6 +12,7 @@ import (
 	"tidewell.dev/homeport/internal/core/raft/replica/replicapb"
 	"tidewell.dev/homeport/internal/core/raft/wal"
 	"tidewell.dev/homeport/internal/core/storage"
+	"tidewell.dev/homeport/internal/knob"
 	"tidewell.dev/homeport/internal/machine"
 )
 
@@ -89,7 +91,7 @@ func (h *Host) startApplying() {
 			shared = append(shared, job)
 			sharedTime += g.applier.lastJobTook
 		}
-		full := sharedTime >= followerSharedTime || sharedTime >= leaderSharedTime && g.lead != nil
+		full := sharedTime >= followerSharedTime || sharedTime >= cmp.Or(time.Duration(knob.Get('w'))*time.Microsecond, leaderSharedTime) && g.lead != nil
 		if full && h.m.Cores() > 2 {
 			h.runJobs(shared)
 			shared, sharedTime = nil, 0

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"iter"
+	"os"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -217,9 +218,14 @@ func Open(m machine.Machine, c Config) (*Host, error) {
 	return h, nil
 }
 
+var spread = os.Getenv("HP_SPREAD") != ""
+
 // Place says where a group should be; nodes[0] should lead it. If this node is named, it gets a
 // replica. If it is not, its replica is deleted once the group's leader has let it go.
 func (h *Host) Place(id GroupID, nodes []string) {
+	if spread && id != DirectoryGroup && len(nodes) == 3 {
+		nodes = slices.Concat(nodes[id%3:], nodes[:id%3])
+	}
 	g := h.groups[id]
 	if g == nil {
 		if h.closed || !slices.Contains(nodes, h.name) {
