@@ -6,6 +6,7 @@ import (
 	"sync"
 
 	"tidewell.dev/homeport/internal/core/storage/engine"
+	"tidewell.dev/homeport/internal/knob"
 	"tidewell.dev/homeport/internal/vfs"
 )
 
@@ -80,7 +81,7 @@ func (s *stream) flush() error {
 	for _, file := range s.files {
 		s.space.store.written.Add(uint64(len(stride)))
 		_, err := file.Write(stride)
-		if err == nil && s.size%writeBackBytes == 0 {
+		if err == nil && (s.size%writeBackBytes == 0 || knob.On('d')) {
 			err = file.WriteBack(int64(s.size))
 		}
 		if err != nil {
