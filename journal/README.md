@@ -86,7 +86,7 @@ sketch that we began from, and *the peak* is [benchmarks/workloads/peak.json](..
 - [The write path](decisions/the-write-path.md): commits by the batch, waits in proportion, and why writes still do not scale with threads
 - [What is left in a write](decisions/what-is-left-in-a-write.md): less garbage, fewer batches on the link, and the designs that saved cores only by making writes wait
 - [A standby, and applying in lumps](decisions/a-standby-and-lumps.md): one follower for a commit, a hedge, and why a saturated write's cost is no longer in rounds
-- [Giving way, and one thread](decisions/giving-way.md)
+- [Giving way, and one thread](decisions/giving-way.md): why one thread had the worse tail, rounds that wait for a sync, and Go's monitor
 - [Shards that rest](decisions/shards-that-rest.md): idle shards take turns, the count of shards, and a giant's cell
 - [Smaller batches of reads, and what is left of the tail](decisions/smaller-batches-of-reads.md): half the wait for reads, the designs that lost, and why each target on one machine is missed
 - [The Raft log](decisions/raft-log.md): in Pebble, or on its own (*partly superseded*)
@@ -246,6 +246,7 @@ sketch that we began from, and *the peak* is [benchmarks/workloads/peak.json](..
 - [Seeds that still fail](findings/seeds-that-still-fail.md)
 - [Checks that became looser](findings/checks-that-became-looser.md)
 - [The write tail on one machine](findings/the-tail-on-one-machine.md): the shared disk showed, and training did not
+- [Where a write waits](findings/where-a-write-waits.md): the stages of the typical and the slowest writes, the leader's loop, and three leaders a cell
 - [Seeds that asked too much](findings/seeds-that-asked-too-much.md)
 - [Strict checks of records](findings/strict-checks-of-records.md)
 - [Strict checks of waits](findings/strict-checks-of-waits.md)
