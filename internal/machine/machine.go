@@ -47,8 +47,8 @@ type Machine interface {
 
 	// After runs f on the loop once d has passed.
 	After(d time.Duration, f func())
-	// Soon runs f on the loop after the events that have already arrived, unless those are more of callers'
-	// than one turn takes. Work that is put off until then is done once for all of them, which is how batches form without waiting.
+	// Soon runs f on the loop after the events that have already arrived, though it may overtake those of callers.
+	// Work that is put off until then is done once for all of them, which is how batches form without waiting.
 	Soon(f func())
 	// Post runs f on the loop for a caller, so other events may overtake it. Safe from any goroutine; it never blocks.
 	Post(f func())
@@ -56,6 +56,8 @@ type Machine interface {
 	Go(work, done func())
 	// Compute is Go for work that waits for the disk only if what it reads is not in memory.
 	Compute(work, done func())
+	// GiveWay is for work that nobody waits for, off the loop. It lets all else that the process has to do go first.
+	GiveWay()
 	// Fail ends the process at once, as after a failed fsync. It does not return. Safe from any goroutine.
 	Fail(err error)
 }

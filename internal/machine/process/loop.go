@@ -23,9 +23,9 @@ type event struct {
 // callersTime is how long a turn gives to callers' events, if its own work took less.
 const callersTime = 2 * time.Millisecond
 
-// loop takes turns. Each runs all of the process's own events that had arrived when it began, then the timers that are
-// due, and then callers' events for a limited time. So none can starve the others, and a heartbeat waits for one
-// turn's worth of callers, however many there are. The queues are bounded by those who feed them: connections stop
+// loop takes turns. Each runs all of the process's own events that have arrived, then callers' events for a limited
+// time, and then the timers that are due. So none can starve the others, and a heartbeat waits for one turn's worth of
+// callers, however many there are. Timers come last so that a round of Raft takes the writes that have come. The queues are bounded by those who feed them: connections stop
 // reading, and the API stops admitting.
 type loop struct {
 	mutex    sync.Mutex
@@ -41,6 +41,7 @@ type loop struct {
 	// The rest belongs to the loop's goroutine.
 	receivers [math.MaxUint8 + 1]func(machine.Sender, []byte)
 	timers    timers
+	taken     []event // from arrived
 	backlog   []event // of callers' events
 	alarm     *clock.Alarm
 	alarmAt   machine.Instant
@@ -111,34 +112,45 @@ func (l *loop) run() {
 	defer close(l.stopped)
 	defer l.alarm.Close()
 	defer l.expectAt(never)
-	var events []event
 	for {
 		began := clock.Now()
-		l.mutex.Lock()
-		events, l.arrived = l.arrived, events[:0]
-		l.asleep = false
-		stopping := l.stopping
-		l.mutex.Unlock()
-		if stopping {
-			return
-		}
-
-		for _, e := range events {
-			if e.forCallers {
-				l.backlog = append(l.backlog, e)
-			} else {
-				l.deliver(e)
+		// The second pass is for what the first has put off, such as sending the answers that it made.
+		for range 2 {
+			if stopping := l.serveOwn(); stopping {
+				return
 			}
 		}
-		clear(events)
-		for l.timers.next() <= began {
-			l.timers.take()()
-		}
 		now := l.serveCallers(began)
-
+		if l.timers.next() <= now {
+			for l.timers.next() <= now {
+				l.timers.take()()
+			}
+			now = clock.Now()
+		}
 		l.metrics.turns.Observe(now.Sub(began).Seconds())
 		l.rest(now)
 	}
+}
+
+// serveOwn runs the process's own events that have arrived, and adds the others to the backlog.
+func (l *loop) serveOwn() (stopping bool) {
+	l.mutex.Lock()
+	l.taken, l.arrived = l.arrived, l.taken[:0]
+	l.asleep = false
+	stopping = l.stopping
+	l.mutex.Unlock()
+	if stopping {
+		return true
+	}
+	for _, e := range l.taken {
+		if e.forCallers {
+			l.backlog = append(l.backlog, e)
+		} else {
+			l.deliver(e)
+		}
+	}
+	clear(l.taken)
+	return false
 }
 
 func (l *loop) deliver(e event) {
@@ -149,7 +161,7 @@ func (l *loop) deliver(e event) {
 	}
 }
 
-// serveCallers ends a turn that began at some instant, and returns the time.
+// serveCallers takes when the turn began, and returns the time.
 func (l *loop) serveCallers(began machine.Instant) machine.Instant {
 	now, served := clock.Now(), 0
 	for until := now.Add(max(callersTime, now.Sub(began))); served < len(l.backlog) && now < until; now = clock.Now() {

@@ -86,6 +86,7 @@ func (p *Process) Now() machine.Instant { return clock.Now() }
 func (p *Process) Wall() time.Time      { return time.Now() }
 func (p *Process) Cores() int           { return threads.Limit() }
 func (p *Process) Spare() float64       { return threads.Spare() }
+func (p *Process) GiveWay()             { threads.GiveWay() }
 func (p *Process) Log() *slog.Logger    { return p.config.Log }
 
 func (p *Process) ProcessorTime() time.Duration { return usage.CPU() }

@@ -282,6 +282,8 @@ func (m *Machine) Go(work, done func()) {
 // Compute lets most of its time pass after the work, while the loop must not yet see what that did.
 func (m *Machine) Compute(work, done func()) { m.offLoop(0, work, m.ComputeTime, done) }
 
+func (m *Machine) GiveWay() {}
+
 func (m *Machine) offLoop(before time.Duration, work func(), after time.Duration, done func()) {
 	m.schedule(m.world.Between(0, before), func() {
 		m.Aside(work)

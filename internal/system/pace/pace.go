@@ -14,7 +14,7 @@ import (
 
 const (
 	// stint is the longest that a job works without a rest.
-	stint = 400 * time.Microsecond
+	stint = 250 * time.Microsecond
 	// A job that has the machine's least share takes one part in so many of its cores.
 	leastShare = 10
 	// debtToHurry is the debt at which jobs no longer rest at all.
@@ -41,6 +41,7 @@ func (debt Debt) NewJob() (rest func()) {
 			owed += time.Duration(float64(min(worked, 2*stint)) * (1/debt.share() - 1))
 			began := time.Now()
 			time.Sleep(owed)
+			threads.GiveWay()
 			rested = time.Now()
 			owed = max(owed-rested.Sub(began), -4*stint)
 		}

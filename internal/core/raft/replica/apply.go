@@ -31,7 +31,7 @@ const (
 	// about this long together, and the rest go to other cores. Nobody but a few readers waits for a follower.
 	// Two cores have none to spare, and there each further worker would only send its answers in packets of their own.
 	leaderSharedTime   = 150 * time.Microsecond
-	followerSharedTime = 500 * time.Microsecond
+	followerSharedTime = 1500 * time.Microsecond
 )
 
 // applyJob applies some of one group's committed entries, as one batch.
@@ -81,7 +81,7 @@ func (h *Host) startApplying() {
 		switch job := g.applier.nextJob(); {
 		case job == nil:
 		case g.id == DirectoryGroup:
-			job.run()
+			job.run(&stints{})
 			job.finish()
 		case g.applier.lastJobTook >= ownWorkerTime || dataBytes(job.offered) >= ownWorkerBytes:
 			h.runJobs([]*applyJob{job})
@@ -134,10 +134,12 @@ func (ap *applier) nextJob() *applyJob {
 }
 
 func (h *Host) runJobs(jobs []*applyJob) {
+	stints := h.stintsFor(jobs)
 	h.m.Compute(h.whileOpen(func() {
+		stints.giveWayIfDue()
 		h.prefetch(jobs)
 		for _, job := range jobs {
-			job.run()
+			job.run(stints)
 		}
 	}), func() {
 		for _, job := range jobs {
@@ -151,7 +153,7 @@ func (h *Host) runJobs(jobs []*applyJob) {
 // Applying returns the time spent so far on applying the entries of groups that this node led.
 func (h *Host) Applying() time.Duration { return h.applying }
 
-func (j *applyJob) run() {
+func (j *applyJob) run(stints *stints) {
 	m := j.group.host.m
 	j.began = m.Now()
 	j.applied = &replicapb.Applied{
@@ -166,6 +168,7 @@ func (j *applyJob) run() {
 			if i > 0 && j.endsBetween(j.offered[i-1], e) {
 				return
 			}
+			j.began = j.began.Add(stints.giveWayIfDue()) // which is no part of its own time
 			if j.mustFollow(e); !j.take(e, yield) {
 				return
 			}

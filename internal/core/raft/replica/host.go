@@ -101,7 +101,7 @@ type Host struct {
 	syncer     syncer
 	watermark  watermark
 	commitTime time.Duration
-	rounds     *machine.Throttle
+	rounds     roundTimer
 	proposing  []*Group // in the next round
 	lingering  []*Group // for a later one
 	cadence    cadence
@@ -191,7 +191,6 @@ func Open(m machine.Machine, c Config) (*Host, error) {
 	h.rota = rota.New[*Group](restBeats, c.ActsLarge)
 	h.lumps.host = h
 	h.leftAt = map[GroupID]uint32{}
-	h.rounds = machine.NewThrottle(m, shortestRound, h.round)
 	h.pressure.Store(&Pressure{})
 
 	replicas, err := h.openDisk()

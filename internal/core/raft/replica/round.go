@@ -13,6 +13,9 @@ import (
 // The wait for a round is kept in proportion to the time that one takes to commit. That is long where packets and
 // syncs are dear, or where the nodes are short of time, and there the node has fewer. It is never all of that time, so
 // a caller that waits for each answer never waits for a round. And with cores to spare it is shorter still, by machine.Gap.
+//
+// A round also waits for the sync of the last, unless that is late. It could not be synced any sooner, here or most
+// likely at the follower, and the writes that came meanwhile would have to wait for one sync more.
 const (
 	shortestRound = 500 * time.Microsecond
 	unitRound     = 5 * time.Millisecond
@@ -43,8 +46,50 @@ func (pl *pipeline) joinRound() {
 	h := pl.host
 	pl.inRound = true
 	h.proposing = append(h.proposing, pl.Group)
-	h.rounds.Gap = h.roundTime()
-	h.rounds.Kick()
+	if len(h.proposing) == 1 {
+		h.roundWhenDue()
+	}
+}
+
+// roundTimer says when the last round began, and for when the next is set. That is zero if it is not.
+type roundTimer struct{ last, next machine.Instant }
+
+// roundWhenDue sees that the proposals which wait are submitted, as soon as they may be.
+func (h *Host) roundWhenDue() {
+	if len(h.proposing) == 0 {
+		return
+	}
+	now := h.m.Now()
+	due := max(now, h.roundDue(now))
+	if h.rounds.next != 0 && h.rounds.next <= due {
+		return
+	}
+	h.rounds.next = due
+	ring := func() {
+		if h.rounds.next != due {
+			return
+		}
+		h.rounds.next = 0
+		if now := h.m.Now(); h.roundDue(now) <= now {
+			h.round()
+		} else {
+			h.roundWhenDue()
+		}
+	}
+	if due > now {
+		h.m.After(due.Sub(now), ring)
+	} else {
+		h.m.Soon(ring)
+	}
+}
+
+// roundDue returns when to look again, if the next round may not begin now.
+func (h *Host) roundDue(now machine.Instant) machine.Instant {
+	due := h.rounds.last.Add(h.roundTime())
+	if due <= now && h.syncer.busySince != 0 {
+		return h.syncer.began.Add(h.lateAfter())
+	}
+	return due
 }
 
 // linger sees that the group's proposals are submitted within lingerTime and a round.
@@ -71,7 +116,8 @@ func (h *Host) endLingering() {
 }
 
 func (h *Host) round() {
-	h.cadence.noteRound(h.m.Now())
+	h.rounds.last = h.m.Now()
+	h.cadence.noteRound(h.rounds.last)
 	for _, g := range h.proposing {
 		g.pipeline.inRound = false
 		if !h.closed && g.lead != nil {

@@ -32,6 +32,8 @@ const (
 	reliefGrowth   = 4
 )
 
+func (h *Host) lateAfter() time.Duration { return max(leastLateAfter, lateFactor*h.commitTime) }
+
 // standby is a link's part in that.
 type standby struct {
 	// withheld has the appends that the peer has not been sent, from the oldest that may be uncommitted.
@@ -101,7 +103,7 @@ func (p *peer) hedge(now machine.Instant) (next machine.Instant) {
 			p.withheld.PopFront()
 			continue
 		}
-		next = w.at.Add(max(leastLateAfter, lateFactor*p.host.commitTime))
+		next = w.at.Add(p.host.lateAfter())
 		switch {
 		case now < next:
 		case w.group.replicator.progress(w.other.Name).Match < w.last:

@@ -107,6 +107,7 @@ func (s *syncer) start() {
 		h.judge.Synced(ended.Sub(began), turnaround)
 		h.m.ObserveSync(turnaround)
 		s.release()
+		h.roundWhenDue()
 		h.turnSoon()
 	})
 }

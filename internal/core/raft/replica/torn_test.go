@@ -25,7 +25,7 @@ func spoilAWriteOfB(t *testing.T, more bool) (c *cluster, a, b, third *node) {
 		return log.slot(next).At
 	}
 	at := logAValue()
-	if store.Written().Segment != at.Segment { // That write filled its segment.
+	for store.LastSegment() != at.Segment { // That write, or the one that follows it, filled its segment.
 		at = logAValue()
 	}
 	if more {

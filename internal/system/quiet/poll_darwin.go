@@ -1,0 +1,4 @@
+package quiet
+
+// AwaitPoll does nothing here.
+func AwaitPoll() {}
