@@ -11,7 +11,14 @@ import (
 	"syscall"
 
 	"tidewell.dev/homeport/internal/cli"
+	"tidewell.dev/homeport/internal/system/threads"
 )
+
+func init() {
+	if len(os.Args) > 1 && os.Args[1] == "node" {
+		threads.SlowMonitor()
+	}
+}
 
 func main() {
 	// Each sample of the allocation profile walks a stack. At Go's own rate that is 1 to 2% of a busy node.

@@ -8,6 +8,7 @@ import (
 
 	"tidewell.dev/homeport/internal/machine"
 	"tidewell.dev/homeport/internal/system/clock"
+	"tidewell.dev/homeport/internal/system/threads"
 )
 
 // event is a function to run or, so that a message costs no closure, a message to deliver.
@@ -194,6 +195,7 @@ func (l *loop) rest(now machine.Instant) {
 		l.alarm.Set(due)
 	}
 	<-l.wake
+	threads.KeepPrompt()
 }
 
 func (l *loop) stop() {
