@@ -26,7 +26,7 @@ var rows = [][]string{
 	{"node/api"},
 	{"node/api/conn"},
 	{"node/api/rest", "node/api/lean", "node/api/gate", "node/api/tracing"},
-	{"verdict", "node/api/validate", "node/console", "client", "clusterfile", "machine/process", "machine/sim"},
+	{"verdict", "node/api/validate", "node/api/plain", "node/console", "client", "clusterfile", "machine/process", "machine/sim"},
 	{"node/auth", "certs", "system/clock", "system/memory", "system/direct", "system/pace", "system/pagecache", "core"},
 	{"core/frontdoor/router"},
 	{"core/frontdoor/feed", "core/frontdoor/status"},
@@ -52,7 +52,7 @@ var rows = [][]string{
 	{"index"},
 	{"core/generation", "core/rota", "core/health", "edit", "alarm/cause"},
 	{"core/shard/ownership", "core/storage", "core/region/placement", "machine", "codec", "frames", "limits", "system/shm", "system/threads"},
-	{"alarm", "core/storage/engine", "proto", "rawjson", "release", "system/userfile", "system/logqueue", "system/usage", "system/quiet"},
+	{"alarm", "core/storage/engine", "proto", "rawjson", "release", "system/userfile", "system/logqueue", "system/usage", "system/quiet", "system/poll"},
 	{"core/storage/durable", "system/osfs", "system/cores", "system/aio"},
 	{"vfs", "selfcheck", "system/cpucache"},
 }

@@ -14,10 +14,11 @@ import (
 var mayBeRaw = map[string][]string{
 	"system/clock/clock_linux.go":     {"unix.SYS_CLOCK_GETTIME", "unix.SYS_TIMERFD_SETTIME"},
 	"system/quiet/sleeper_linux.go":   {"unix.SYS_TIMERFD_SETTIME"},
-	"system/quiet/calls_linux.go":     {"syscall.SYS_READ", "syscall.SYS_WRITE"}, // on descriptors of Go's poller
-	"system/aio/aio_linux.go":         {"unix.SYS_IO_GETEVENTS"},                 // with a timeout of zero
-	"system/threads/monitor_linux.go": {"unix.SYS_PRCTL"},                        // to set the timer slack
-	"system/osfs/wait_linux.go":       {"call"},                                  // which tells the scheduler itself
+	"system/quiet/calls_linux.go":     {"syscall.SYS_READ", "syscall.SYS_WRITE"},  // on descriptors of Go's poller
+	"system/aio/aio_linux.go":         {"unix.SYS_IO_GETEVENTS"},                  // with a timeout of zero
+	"system/poll/poll_linux.go":       {"unix.SYS_EPOLL_PWAIT", "unix.SYS_WRITE"}, // likewise, and to an eventfd
+	"system/threads/monitor_linux.go": {"unix.SYS_PRCTL"},                         // to set the timer slack
+	"system/osfs/wait_linux.go":       {"call"},                                   // which tells the scheduler itself
 }
 
 func TestOnlyCallsThatCannotWaitAreRaw(t *testing.T) {
