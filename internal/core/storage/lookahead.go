@@ -15,6 +15,8 @@ type Lookahead struct {
 	keyBytes  []byte
 	keys      []upcomingKey
 	addedSize int
+	// saved are the lookups that will go on beneath the memtables and the table of hot values.
+	saved []segments.Hint
 }
 
 // LookaheadSteps is the length of the longest chain.
@@ -32,8 +34,7 @@ type upcomingKey struct {
 	in *memtable
 	k  ref
 
-	hot   Hint
-	saved segments.Hint
+	hot Hint
 }
 
 // Begin forgets any earlier keys.
@@ -45,7 +46,8 @@ func (a *Lookahead) Begin(b Batch) {
 // End lets go of the space.
 func (a *Lookahead) End() {
 	clear(a.keys)
-	*a = Lookahead{keyBytes: a.keyBytes[:0], keys: a.keys[:0]}
+	clear(a.saved)
+	*a = Lookahead{keyBytes: a.keyBytes[:0], keys: a.keys[:0], saved: a.saved[:0]}
 }
 
 // WillSet copies a key that will probably be set.
@@ -74,10 +76,8 @@ func (a *Lookahead) Step(step int) {
 	case 2:
 		a.wantValues()
 	}
-	if step >= 2 {
-		for i := range a.keys {
-			a.keys[i].saved.Step(step - 2)
-		}
+	for i := 0; step >= 2 && i < len(a.saved); i++ {
+		a.saved[i].Step(step - 2)
 	}
 }
 
@@ -121,7 +121,7 @@ func (a *Lookahead) wantKeys() {
 			}
 		}
 		if u.read && !u.hot.WantEntry() && u.in == nil {
-			u.saved = s.saved.Hint(u.key)
+			a.saved = append(a.saved, s.saved.Hint(u.key))
 		}
 	}
 }

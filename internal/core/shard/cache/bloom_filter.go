@@ -26,7 +26,7 @@ const (
 type BloomFilter struct {
 	mu      sync.Mutex
 	Partial bool // it lacks keys that were stored before it was made
-	filters []*filter
+	filters []filter
 }
 
 // filter is a Bloom filter of one generation's keys, with each key's bits in one word. How many keys
@@ -72,13 +72,13 @@ func (s *BloomFilter) Want(h keyspace.KeyHash, lookedFor bool) {
 func (s *BloomFilter) mayHoldInAny(h keyspace.KeyHash) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.Partial || slices.ContainsFunc(s.filters, func(f *filter) bool { return f.mayHold(h) })
+	return s.Partial || slices.ContainsFunc(s.filters, func(f filter) bool { return f.mayHold(h) })
 }
 
 func (s *BloomFilter) MayHold(generation uint32, h keyspace.KeyHash) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.Partial || slices.ContainsFunc(s.filters, func(f *filter) bool {
+	return s.Partial || slices.ContainsFunc(s.filters, func(f filter) bool {
 		return f.generation == generation && f.mayHold(h)
 	})
 }
@@ -88,9 +88,9 @@ func (s *BloomFilter) Add(generation uint32, h keyspace.KeyHash) {
 	defer s.mu.Unlock()
 	n := len(s.filters)
 	if n == 0 || s.filters[n-1].generation != generation || s.filters[n-1].keys >= keysPerWord*len(s.filters[n-1].words) {
-		s.filters = append(s.filters, &filter{generation: generation, words: make([]uint64, s.nextWords(generation))})
+		s.filters = append(s.filters, filter{generation: generation, words: make([]uint64, s.nextWords(generation))})
 	}
-	f := s.filters[len(s.filters)-1]
+	f := &s.filters[len(s.filters)-1]
 	word, bits := f.place(h)
 	*word |= bits
 	f.keys++
@@ -127,7 +127,7 @@ func (s *BloomFilter) Complete(stored *BloomFilter) {
 func (s *BloomFilter) Drop(first, end uint32) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.filters = slices.DeleteFunc(s.filters, func(f *filter) bool { return first <= f.generation && f.generation < end })
+	s.filters = slices.DeleteFunc(s.filters, func(f filter) bool { return first <= f.generation && f.generation < end })
 }
 
 // Idempotency records are stored by generation, so that the oldest go in one range deletion, and compaction only
