@@ -20,18 +20,24 @@ import (
 
 const (
 	period = 50 * time.Millisecond
-	// Threads are strained in a period if they are this busy, or if its tick is this late: that has waited behind
-	// something long, behind much that is short, or for a core. They are doubled after strainedPeriods in a row.
-	full            = 0.9
-	late            = 6 * time.Millisecond
-	strainedPeriods = 2
+	// Threads are doubled once they have been this busy for fullPeriods in a row.
+	full        = 0.9
+	fullPeriods = 2
+	// A tick this late has waited behind other work, or for a core. One or two threads are doubled at the second such
+	// tick, unless lateMemory periods lie between.
+	late       = 6 * time.Millisecond
+	lateMemory = 8
 	// Threads are given up only after so many periods, down to where they would be this busy.
 	calmPeriods = 20
 	targetLoad  = 0.75
-	// A process that uses fewer cores than light gets one thread. It will need a quarter less, with nobody to wake.
-	light = 1.15
-	// If fewer threads are soon strained, the next try waits twice as long, up to so many periods.
+	// If fewer threads are soon too few, the next try waits twice as long, up to so many periods.
 	mostCalmPeriods = 32 * calmPeriods
+
+	// A process that uses fewer cores than light gets one thread. It will need a quarter less, with nobody to wake.
+	// On a machine with less than tightSpare idle, a thread cannot have a whole core. There the bound is veryLight, until
+	// roomySpare is idle again.
+	light, veryLight       = 1.15, 0.45
+	tightSpare, roomySpare = 0.4, 0.5
 )
 
 // Govern sets GOMAXPROCS until ctx ends. While no core is to spare it keeps at least so many threads. It never has
@@ -47,7 +53,7 @@ func Govern(ctx context.Context, least int, resize func(processors int)) {
 		took, used := time.Since(began), usage.CPU()-spent
 		began, spent = began.Add(took), spent+used
 		slack.observe(began, spent)
-		if g.observe(float64(used)/float64(took), took-period); Spare() < 1 {
+		if g.observe(float64(used)/float64(took), took-period, Spare()); Spare() < 1 {
 			g.threads = max(g.threads, min(least, g.most))
 		}
 		// No limit is less than one thread, so a process that needs no more does not ask.
@@ -70,12 +76,14 @@ type governor struct {
 	threads, several, most int
 
 	// Since the threads were last reviewed.
-	periods int
-	cores   float64 // summed over the periods
+	periods      int
+	cores, spare float64 // summed over the periods
+	waited       bool    // two ticks were late close together
 
-	strained int  // periods in a row
-	calm     int  // the periods between reviews
-	onTrial  bool // the last review took threads away
+	fullFor int  // periods in a row
+	lateFor int  // how many more periods the last late tick is remembered
+	calm    int  // the periods between reviews
+	onTrial bool // the last review took threads away
 }
 
 func newGovernor(processors, cores int) *governor {
@@ -87,24 +95,30 @@ func newGovernor(processors, cores int) *governor {
 	return g
 }
 
-// observe takes the cores that were used in one period, and returns the threads for the next.
-func (g *governor) observe(cores float64, delay time.Duration) int {
+// observe takes the cores that were used in one period and those that were idle, and returns the threads for the next.
+func (g *governor) observe(cores float64, delay time.Duration, spare float64) int {
 	g.periods++
 	g.cores += cores
-	if cores > full*float64(g.threads) || delay > late && g.threads <= 2 {
-		g.strained++
-	} else {
-		g.strained = 0
+	g.spare += spare
+	g.fullFor++
+	if cores <= full*float64(g.threads) {
+		g.fullFor = 0
+	}
+	g.waited = g.waited || delay > late && g.lateFor > 0
+	g.lateFor--
+	if delay > late {
+		g.lateFor = lateMemory
 	}
 	switch {
-	case g.strained >= strainedPeriods:
+	case g.fullFor >= fullPeriods || g.waited && g.threads <= 2:
 		g.add()
 	case g.periods >= g.calm:
-		g.review(g.cores / float64(g.periods))
+		g.review(g.cores/float64(g.periods), g.spare/float64(g.periods))
 	default:
 		return g.threads
 	}
-	g.periods, g.cores = 0, 0
+	g.periods, g.cores, g.spare = 0, 0, 0
+	g.waited = false
 	return g.threads
 }
 
@@ -113,13 +127,18 @@ func (g *governor) add() {
 		g.calm = min(2*g.calm, mostCalmPeriods)
 	}
 	g.threads = min(max(2*g.threads, g.several), g.most)
-	g.strained, g.onTrial = 0, false
+	g.fullFor, g.onTrial = 0, false
 }
 
-func (g *governor) review(meanCores float64) {
-	needed := 1
-	if meanCores >= light {
-		needed = max(g.several, int(math.Ceil(meanCores/targetLoad)))
+// review takes the means since the last.
+func (g *governor) review(cores, spare float64) {
+	if g.threads == 1 && cores >= veryLight && spare < tightSpare {
+		g.add()
+		return
+	}
+	needed := max(g.several, int(math.Ceil(cores/targetLoad)))
+	if !g.waited && (cores < veryLight || cores < light && spare >= roomySpare) {
+		needed = 1
 	}
 	g.onTrial = needed < g.threads
 	if !g.onTrial {

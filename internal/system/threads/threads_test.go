@@ -15,10 +15,15 @@ type step struct {
 
 func follow(t *testing.T, g *governor, steps []step) {
 	t.Helper()
+	followWithSpare(t, g, 1, steps)
+}
+
+func followWithSpare(t *testing.T, g *governor, spare float64, steps []step) {
+	t.Helper()
 	for _, step := range steps {
 		got := 0
 		for range step.periods {
-			got = g.observe(step.cores, step.delay)
+			got = g.observe(step.cores, step.delay, spare)
 		}
 		if got != step.want {
 			t.Fatalf("after %s: %d threads, want %d", step.what, got, step.want)
@@ -45,9 +50,28 @@ func TestTwoCoresHaveOneThreadOrThree(t *testing.T) {
 	follow(t, newGovernor(2, 2), []step{
 		{"a load that one thread would hold", calmPeriods, 1.1, 0, 1},
 		{"that load on one thread", calmPeriods, 0.8, 0, 1},
-		{"a burst", strainedPeriods, 0.95, 0, 3},
+		{"a burst", fullPeriods, 0.95, 0, 3},
 		{"a heavy load", 2 * calmPeriods, 1.3, 0, 3},
 		{"a light one", calmPeriods, 0.2, 0, 1},
+	})
+}
+
+func TestAFullMachineHasOneThreadOnlyForAVeryLightLoad(t *testing.T) {
+	followWithSpare(t, newGovernor(2, 2), 0.3, []step{
+		{"a load that a whole core would hold", 2 * calmPeriods, 0.7, 0, 3},
+		{"a very light one", calmPeriods, 0.2, 0, 1},
+		{"the first again", calmPeriods, 0.6, 0, 3},
+	})
+}
+
+func TestAProcessThatWaitsForCoresIsNotTakenForALightOne(t *testing.T) {
+	follow(t, newGovernor(2, 2), []step{
+		{"two waits for a core", 2, 0.4, 2 * late, 3},
+		{"the rest of that second", calmPeriods - 2, 0.4, 0, 3},
+		{"a second with no wait", calmPeriods, 0.4, 0, 1},
+		{"one wait", 1, 0.4, 2 * late, 1},
+		{"a moment with none", lateMemory - 1, 0.4, 0, 1},
+		{"another", 1, 0.4, 2 * late, 3},
 	})
 }
 
@@ -57,7 +81,7 @@ func TestALoadThatOneThreadCannotQuiteHoldIsTriedLessAndLessOften(t *testing.T) 
 		follow(t, g, []step{
 			{"nearly the whole wait", calm - 1, 1.1, 0, 3},
 			{"its end", 1, 1.1, 0, 1},
-			{"a full thread", strainedPeriods, 0.95, 0, 3},
+			{"a full thread", fullPeriods, 0.95, 0, 3},
 		})
 	}
 }
