@@ -12,7 +12,7 @@ With one thread the slowest 1% of writes spent 9.4 ms in a sync that the disk do
 
 - **Background work gives way.** After each 200 µs, a follower's applying waits for Go's poller, by an eventfd that it has rung itself. All that has arrived then runs first.
   `runtime.Gosched` cannot do that, since the goroutine that yields counts as something to do. Nobody gives way while a thread is idle, or for more than 10 ms of a job. A checkpoint needs only its rests.
-- **A node keeps to one thread** until that is nine tenths full for 100 ms. It also leaves one when work has queued for 6 ms twice in a row, since a thread whose core is stolen is full at half a core.
+- **A node keeps to one thread** until that is nine tenths full for 100 ms. It also leaves one when work has queued for 6 ms twice in 0.4 s, or the machine has under 0.4 of a core idle, since a thread whose core is stolen is full at half a core.
   It tries again once it uses under 1.15 cores, and half as often after each failure. A large collection gets a second thread, since Go's sweeper held the network up for 11 ms at a time.
 - **A round waits for the last one's sync,** unless that is late. Rounds used to come by the clock, so a write waited for its round and then for the sync before it, at the leader and again at the follower.
 - **Timers run after callers** in a turn of the loop, so a round takes the writes that have arrived. What an event puts off with `Soon` runs in the same turn.
@@ -46,6 +46,9 @@ One cluster on a 32-core machine took settings in turn, for 2 s each, twice roun
 The slow monitor took a leader from 6,900 switches a second to 4,700, and a follower from 5,700 to 3,700, in one crowded run each. Its gain in cores was within the noise there.
 
 On 2 x 12 two-core machines at the peak, nodes then took 0.82 of the cores, and waited for one 0.1 to 0.6 s a second. That is one run of each, on hosts that stole far more in the second, so it says nothing of the p99.
+
+**`af4c072f` then had the lower write p99 on those machines in every phase:** 163 ms against 266 at the peak, and 111 against 1,581 in a drain. Our build left one thread only by processor time, and hosts stole up to half of a core.
+The rules for queueing and for a full machine came of that. So did longer jobs for a shard that is behind: at a full leader a job may run for 5 ms, and the wait for the next was 18 to 37. None of these was timed apart.
 
 **Wrong guesses.** That a checkpoint should give way too: one that was far behind then got one stint for each look at the network. That processor time shows when a thread is full.
  That more threads would shorten the waits while cores are to spare: eight were no better than three. That applying on the loop would help one thread: a hand-over costs nothing there.

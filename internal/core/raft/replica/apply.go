@@ -23,6 +23,9 @@ const (
 	// A job ends with the Raft entry that takes it past either of these, so that memory and answers keep up with it.
 	mostJobBytes = 4 << 20
 	mostJobTime  = 5 * time.Millisecond
+	// On a full node the way from one job to the next may take far longer than that. So the job after one that was cut
+	// short may run for as long as that way took, up to mostOwedJobTime. A busy shard then has half of a thread.
+	mostOwedJobTime = 4 * mostJobTime
 	// Waking a worker costs more than most jobs do, so those of one turn share a worker. A job has its own if it
 	// has this much to apply, or if its group's last one took this long, or if its first entry needs much.
 	ownWorkerBytes = 32 << 10
@@ -42,6 +45,8 @@ type applyJob struct {
 	voids   []void
 	// reservedBytes is its part of the memory for large jobs.
 	reservedBytes int
+	lastCutAt     machine.Instant // the applier's
+	mayTake       time.Duration
 	stints        *stints
 
 	// How far it got.
@@ -67,9 +72,10 @@ type applier struct {
 	listed      bool              // among the host's unapplied
 	inLump      bool              // among those that wait for the next lump
 	lastJobTook time.Duration
-	jobBytes    int       // see SetJobBytes
-	notice      Need      // of the next entry, if that was committed after its notice
-	running     *applyJob // which only its worker may look at
+	lastCutAt   machine.Instant // when the last job ended, if that was for lack of time
+	jobBytes    int             // see SetJobBytes
+	notice      Need            // of the next entry, if that was committed after its notice
+	running     *applyJob       // which only its worker may look at
 }
 
 // startApplying starts a job for each group that has entries to apply, and may.
@@ -125,6 +131,7 @@ func (ap *applier) nextJob() *applyJob {
 		return nil
 	}
 	job := &applyJob{group: ap.Group, batch: ap.keys.Batch(), applied: ap.applied, voids: ap.log.committedVoids(), reservedBytes: ap.reservation()}
+	job.lastCutAt = ap.lastCutAt
 	ap.host.reservedBytes += job.reservedBytes
 	for _, request := range ap.committed {
 		// If Raft was restarted during the last job, it offers that job's entries again.
@@ -164,6 +171,10 @@ func (j *applyJob) run(stints *stints) {
 	j.began, j.stints = m.Now(), stints
 	j.group.applier.running = j
 	defer func() { j.group.applier.running = nil }()
+	j.mayTake = mostJobTime
+	if j.lastCutAt != 0 {
+		j.mayTake = min(max(j.began.Sub(j.lastCutAt), mostJobTime), mostOwedJobTime)
+	}
 	j.applied = &replicapb.Applied{
 		Index: j.applied.Index, Term: j.applied.Term, Membership: j.applied.Membership, RestartTerm: j.applied.RestartTerm, Lineage: j.applied.Lineage,
 		Heeded: j.applied.Heeded, Marker: j.applied.Marker, TermEnds: j.applied.TermEnds, Summary: j.applied.Summary,
@@ -194,7 +205,7 @@ func (j *applyJob) run(stints *stints) {
 
 // endsBetween keeps a notice with its entry, and at the start of a job, which has then reserved memory for it.
 func (j *applyJob) endsBetween(last, next *raftpb.Entry) bool {
-	spent := j.batch.Size() >= mostJobBytes || j.group.host.m.Now().Sub(j.began) >= mostJobTime
+	spent := j.batch.Size() >= mostJobBytes || j.group.host.m.Now().Sub(j.began) >= j.mayTake
 	return noticeIn(next) != Need{} || spent && noticeIn(last) == Need{}
 }
 
@@ -246,6 +257,10 @@ func (j *applyJob) finish() {
 	g := j.group
 	defer g.release()
 	g.applier.lastJobTook, g.applier.notice = j.took, j.notice
+	g.applier.lastCutAt = 0
+	if j.took >= j.mayTake && len(j.offered) > 0 && j.applied.Index < j.offered[len(j.offered)-1].GetIndex() {
+		g.applier.lastCutAt = j.began.Add(j.took)
+	}
 	if g.host.reservedBytes -= j.reservedBytes; j.reservedBytes > 0 {
 		g.host.turnSoon()
 	}
