@@ -275,6 +275,14 @@ func TestExpiryFreesAFullDisk(t *testing.T) {
 	wantHeld(c, East, "")
 }
 
+// Its logs are kept so briefly that a tick is due whenever a resting shard is looked at.
+func TestARestingShardExpiresRecordsBetweenItsTicks(t *testing.T) {
+	c := withCarts(t, func(c *core.Config) { c.LogRetention, c.ActsLarge = time.Second, true })
+	c.Must(East, cart(c, "due", time.Minute))
+	c.Run(2 * time.Minute)
+	Equal(c, "the records", c.Tenant(West, "acme").Records, 0)
+}
+
 func TestALostRecordExpiresWithTheOthers(t *testing.T) {
 	c := withCarts(t, func(c *core.Config) { c.LogRetention = time.Second })
 	c.Attend()

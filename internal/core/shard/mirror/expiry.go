@@ -43,6 +43,11 @@ type sweep struct {
 
 func (w *sweep) busy() bool { return len(w.nextRow) > 0 || w.found != nil }
 
+// surveyDue keeps a shard from resting, since a tick may be due at each of the few looks that it would get.
+func (s *stream) surveyDue() bool {
+	return s.shard.State().ExpiresRecords && (s.sweep.surveyFrom != "" || s.m.Now() >= s.sweep.surveyAt)
+}
+
 // expire takes the sweep one stage further. A region without its lease expires nothing: the other may have taken over, and
 // put a record's time off.
 func (s *stream) expire() {
