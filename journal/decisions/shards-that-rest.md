@@ -51,8 +51,15 @@ We take the tail to be the passes that still visit every shard in one turn of th
 Next come grants, standings and lag probes. Each would have to be cut into slices, or list only what has changed.
 
 **What the other tests would have missed.** We ran nine topics of stories with `ActsLarge` forced on. A resting replica's lag was sampled too seldom to find a sick node,
-and a handover to the standby waited for its lump. A read that met damage waited too long for the repair. Those are mended. Four stories still fail that way. Three seem to read a follower just after a write, and find it a lump behind.
-The fourth damages every replica's index, and looks like [bug 779](../bugs/779-smaller-stalls.md); we did not trace any of them. The topic `damage` was cut off after ten minutes.
+and a handover to the standby waited for its lump. A read that met damage waited too long for the repair. Those are mended. Four stories still failed that way, and their names were not kept. A later run of eleven topics, with `retries` and `budgets` cut short, found these:
+
+| Stories | Cause |
+|---|---|
+| A lost record expires with the others | **A bug.** With logs kept for a second, a tick was due at each look that a resting shard got, so it never surveyed. A shard whose survey is due no longer rests |
+| Two on lag, in `mirroring` | A resting shard reports 0.16 to 0.23 s, where the story allows 0.15. That errs on the safe side |
+| Two on old keys, in `retries`; one on expiry in the feed | They wait on a read of a follower, which is a lump behind, and so miss the moment that they need |
+| Two in `budgets` | Not traced: a heal after a cut that filled the disks, and a rejoin with two large batches in flight |
+
 
 ## The count of shards
 

@@ -19,4 +19,4 @@ A second reader, which was a model, went through the changes to existing tests u
 The value cache's tests covered prefetching beside a compaction, and nothing does now.
 
 Since then, an item may say `before_unknown` with no disk lost, if the simulator saw its shard abandon its log after the write, and a rival takeover followed. Abandoning drops
-the undos by design. In seed 1008000002 they were gone up to offset 131, and the rival's fork was at 84. No second reader has checked that change.
+the undos by design. In seed 1008000002 they were gone up to offset 131, and the rival's fork was at 84. A second reader, which was a model, found it no wider than that.

@@ -94,7 +94,7 @@ func TestACommitThatFollowsATombstoneInTheLogIsRefused(t *testing.T) {
 	}
 }
 
-func TestADayOfLogsIsTrimmedFiveMinutesAfterAPurge(t *testing.T) {
+func TestADayOfLogsIsBlankedFiveMinutesAfterAPurge(t *testing.T) {
 	east, west := peerShards(t)
 	east.write("gone")
 	east.condemnAcme()
@@ -110,11 +110,17 @@ func TestADayOfLogsIsTrimmedFiveMinutesAfterAPurge(t *testing.T) {
 	}
 	wait(4 * time.Minute)
 	if east.ShardState().Outbox.Trimmed != 0 || east.PurgeMark() != nil {
-		t.Fatal("the log's readers have not had their five minutes")
+		t.Fatal("a region on old disks has not had its five minutes")
 	}
 	wait(time.Minute)
-	if trimmed := east.ShardState().Outbox.Trimmed; trimmed != purgedThrough || east.PurgeMark() == nil {
-		t.Fatalf("the outbox is trimmed through %d, want %d", trimmed, purgedThrough)
+	for east.State().Blanking != nil {
+		if east.PurgeMark() != nil {
+			t.Fatal("the files are to be purged before the logs are blanked")
+		}
+		east.do(BlankStep(1))
+	}
+	if log := east.ShardState().Outbox; log.Trimmed != purgedThrough || log.Dropped() != 0 || east.PurgeMark() == nil {
+		t.Fatalf("the outbox is %v, and the purge was at %d", log, purgedThrough)
 	}
 }
 

@@ -78,7 +78,7 @@ func TestEveryCommandIsRescuedOrKnownNotToBe(t *testing.T) {
 		upkeep    = "tick reconcile vouch takeover undo_step salvage seed abandoned_snapshot losses epoch_bumps " +
 			"forgotten_term match_step empty_step rescue preserve_log lost_entries restore set_aside peer_restart " +
 			"bumped_incarnation note_delivery note_successor disks_current_at handover_step keep_fork " +
-			"extend_histories index_step expire " +
+			"extend_histories index_step expire blank_step " +
 			"withheld_commit purge_step condemn" // An operation repeats the last until both regions have it.
 	)
 	bodies := (&shardpb.Command{}).ProtoReflect().Descriptor().Oneofs().ByName("body").Fields()
