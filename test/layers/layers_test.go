@@ -26,7 +26,7 @@ var rows = [][]string{
 	{"node/api"},
 	{"node/api/conn"},
 	{"node/api/rest", "node/api/lean", "node/api/gate", "node/api/tracing"},
-	{"verdict", "node/api/validate", "node/console", "client", "clusterfile", "machine/process", "machine/sim"},
+	{"verdict", "node/api/validate", "node/api/plain", "node/console", "client", "clusterfile", "machine/process", "machine/sim"},
 	{"node/auth", "certs", "system/clock", "system/memory", "system/direct", "system/pace", "system/pagecache", "core"},
 	{"core/frontdoor/router"},
 	{"core/frontdoor/feed", "core/frontdoor/status"},

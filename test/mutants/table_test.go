@@ -250,7 +250,7 @@ var mutants = []mutant{
 	},
 	{
 		"ignore a misspelt Homeport-Durability",
-		[]edit{{"../node/api/rest/input.go", `in.refuse(validate.Headers(r.Header, takes("header")))`, ""}},
+		[]edit{{"../node/api/rest/input.go", `in.refuse(validate.Headers(in.header.Names, takesHeader))`, ""}},
 		catcher{"internal/node/api", "TestEveryRouteRefusesWhatItWouldIgnore"},
 	},
 	{

@@ -17,10 +17,12 @@ import (
 
 // pass is what an admitted request holds until it is answered.
 type pass struct {
-	request  *pb.Request // until it is given to the backend
-	id       uint64      // as the caller chose it
-	tally    *tally
-	trace    requestTrace
+	request *pb.Request // until it is given to the backend
+	id      uint64      // as the caller chose it
+	tally   *tally
+	trace   requestTrace
+	// gone, if it is set, is closed when this request's caller has gone, whatever the rest of its batch does.
+	gone     <-chan struct{}
 	held     quota.Holding
 	operator bool // it holds the memory that is kept for operators
 	writes   bool
@@ -229,8 +231,7 @@ func (s *Server) admitLone(ctx context.Context, l *lone) (pass, *pb.Error) {
 	}
 	if p.writes && l.unfrozenPeriod == nil {
 		l.unfrozenPeriod = s.thaw.Period()
-		// A caller's hang-up lies behind all that it has sent, and does not arrive while further requests fill the socket.
-		if s.thaw.MayPredate(l.from.Opened) && (l.from.HasHungUp() || l.from.Unread() > 0) {
+		if s.mayHaveWaitedOutFreeze(l.from) {
 			_ = l.from.Close()
 		}
 	}
@@ -241,6 +242,12 @@ func (s *Server) admitLone(ctx context.Context, l *lone) (pass, *pb.Error) {
 		s.memoryOf(&p).Release(p.held)
 	}
 	return p, refusal
+}
+
+// mayHaveWaitedOutFreeze reports whether the caller of a connection's write may have given it up during a freeze.
+// A hang-up lies behind all that the caller has sent, and does not arrive while further requests fill the socket.
+func (s *Server) mayHaveWaitedOutFreeze(from *conn.Connection) bool {
+	return s.thaw.MayPredate(from.Opened) && (from.HasHungUp() || from.Unread() > 0)
 }
 
 // call serves a lone request, and gives the response to deliver. It gives up the turn while it waits, and calls deliver in one.

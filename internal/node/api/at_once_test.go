@@ -6,6 +6,8 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"google.golang.org/protobuf/encoding/protowire"
+
 	"tidewell.dev/homeport/internal/core/frontdoor/quota"
 	"tidewell.dev/homeport/internal/frames"
 	"tidewell.dev/homeport/internal/limits"
@@ -58,7 +60,7 @@ func drawRead(random *rand.Rand, id uint64) *pb.Request {
 	case 5:
 		request.Scope = &pb.TenantScope{Creation: 7}
 	case 6:
-		request.GetGet().ProtoReflect().SetUnknown([]byte{15 << 3, 1})
+		request.GetGet().ProtoReflect().SetUnknown(protowire.AppendVarint(protowire.AppendTag(nil, 100, protowire.VarintType), 1))
 	case 7:
 		request.Body = &pb.Request_List{List: &pb.ListRequest{Tenant: "acme", Limit: uint32(random.IntN(2 * limits.PageItems))}}
 	case 8:

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync/atomic"
@@ -124,10 +125,14 @@ func (b *batch) handOver(passes []pass) {
 }
 
 func (b *batch) start(requests []*pb.Request, reply func(*pb.Response)) {
-	if config := &b.server.config; config.Upstream != nil {
-		config.Upstream.Forward(b.gone, b.frozen, b.caller.Name, requests, reply)
-	} else {
+	config := &b.server.config
+	if config.Upstream == nil {
 		config.Backend.Submit(b.caller.Name, requests, reply)
+		return
+	}
+	frozen := b.frozen
+	for i, request := range requests {
+		config.Upstream.Forward(cmp.Or(b.passes[request.Id].gone, b.gone), frozen, b.caller.Name, requests[i:i+1], reply)
 	}
 }
 

@@ -5,6 +5,8 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
+	"maps"
+	"slices"
 	"strings"
 
 	"google.golang.org/grpc"
@@ -128,7 +130,8 @@ func (s *Server) screen(ctx context.Context, call *tap.Info) (context.Context, e
 	}
 	// All that HTTP has in headers of its own is in the messages here.
 	none := func(string) bool { return false }
-	if refusal := cmp.Or(validate.Headers(call.Header, none), validate.Guards(call.Header, false, none)); refusal != nil {
+	names := slices.AppendSeq(make([]string, 0, 16), maps.Keys(call.Header))
+	if refusal := cmp.Or(validate.Headers(names, none), validate.Guards(names, false, none)); refusal != nil {
 		return nil, statusOf(refusal)
 	}
 	if !strings.HasPrefix(call.FullMethodName, "/"+pb.Homeport_ServiceDesc.ServiceName+"/") {

@@ -98,7 +98,7 @@ func (s overHTTP) Identify(r *http.Request) (*pb.Credential, *pb.Error) {
 func (s overHTTP) Call(r *http.Request, caller *pb.Credential, request *pb.Request, deliver func(*pb.Response)) {
 	ctx := r.Context()
 	c := conn.HTTPConnectionOf(ctx)
-	label(request, c, r)
+	label(request, c.RequestID, r.Header["Traceparent"])
 	size := request.SizeVT()
 	if request.Writes() {
 		var stop func()
@@ -113,11 +113,11 @@ func (s overHTTP) Call(r *http.Request, caller *pb.Credential, request *pb.Reque
 }
 
 func (s overHTTP) Refused(r *http.Request, caller *pb.Credential, request *pb.Request, refusal *pb.Error) {
-	label(request, conn.HTTPConnectionOf(r.Context()), r)
+	label(request, conn.HTTPConnectionOf(r.Context()).RequestID, r.Header["Traceparent"])
 	s.refuseUnadmitted(caller, &pass{tally: s.meter.tallyOf(request), trace: s.traceOf(request)}, refusal, 0)
 }
 
-func label(request *pb.Request, c *conn.HTTPConnection, r *http.Request) {
-	request.RequestId = uint64(c.RequestID)
-	request.Traceparent = tracing.Of(r.Header["Traceparent"])
+func label(request *pb.Request, id pb.RequestID, traceparent []string) {
+	request.RequestId = uint64(id)
+	request.Traceparent = tracing.Of(traceparent)
 }

@@ -112,14 +112,18 @@ func converse(address string, sent []byte, split int) (answers []string) {
 		if err != nil {
 			return answers
 		}
-		body, _ := io.ReadAll(answer.Body)
-		for _, name := range []string{"Date", "Homeport-Request-Id"} {
-			if answer.Header.Get(name) != "" {
-				answer.Header.Set(name, "its own")
-			}
-		}
-		answers = append(answers, fmt.Sprint(answer.Proto, answer.Status, answer.Close, answer.Header, string(body)))
+		answers = append(answers, describeAnswer(answer))
 	}
+}
+
+func describeAnswer(answer *http.Response) string {
+	body, _ := io.ReadAll(answer.Body)
+	for _, name := range []string{"Date", "Homeport-Request-Id"} {
+		if answer.Header.Get(name) != "" {
+			answer.Header.Set(name, "its own")
+		}
+	}
+	return fmt.Sprint(answer.Proto, answer.Status, answer.Close, answer.Header, string(body))
 }
 
 const (

@@ -19,6 +19,7 @@ type meter struct {
 	unknown       *tally                  // of requests that were not understood, or not authenticated
 	writes, reads recent
 	streams       prometheus.Gauge
+	polled        atomic.Uint64 // requests of HTTP that a poller has taken
 	requests      *prometheus.Desc
 	durations     *prometheus.Desc
 }
@@ -79,7 +80,9 @@ func newMeter(registry *prometheus.Registry) *meter {
 	}
 	m.writes.tally = m.tallies[reflect.TypeFor[*pb.Request_Commit]()]
 	m.reads.tally = m.tallies[reflect.TypeFor[*pb.Request_Get]()]
-	registry.MustRegister(m, m.streams)
+	registry.MustRegister(m, m.streams, prometheus.NewCounterFunc(
+		prometheus.CounterOpts{Name: "homeport_http_polled_requests_total", Help: "Requests of HTTP that took the cheapest path."},
+		func() float64 { return float64(m.polled.Load()) }))
 	return m
 }
 

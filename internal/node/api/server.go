@@ -8,6 +8,7 @@
 // All of that is done in turns, which package gate gives out. A turn begins beneath the protocols, when bytes are read from a
 // socket, and the memory that gRPC and net/http hold is counted there too. Package conn does both.
 // Package lean serves the plainest HTTP requests in place of net/http, with the same connections and handler.
+// It gathers those of one token's busy connections into passes, which http_passes.go serves as it would batches.
 //
 // It holds no data and decides nothing about it. Its invariants:
 //
@@ -119,6 +120,7 @@ type Server struct {
 	store sync.RWMutex
 
 	http *http.Server
+	lean *lean.Server
 	// front takes the HTTP port's connections, and passes on to http those that are not plain.
 	front interface {
 		Serve(net.Listener) error
@@ -180,13 +182,19 @@ func New(config Config) *Server {
 	s.thaw.Start(s.draining)
 	s.http, s.grpc = s.newHTTP(), s.newGRPC()
 	s.stopGRPCOnGoAway()
-	s.front = lean.New(s.http, "/v1/tenants/")
+	s.lean = lean.New(s.http, "/v1/tenants/")
+	s.lean.NewPasses = s.newHTTPPasses
+	s.lean.Resize(processors)
+	s.front = s.lean
 	s.registerQuotas(config.Registry)
 	return s
 }
 
 // Resize suits the server to a new limit on the process's processors.
-func (s *Server) Resize(processors int) { s.gate.Resize(processors, s.config.readsAtOnce(processors)) }
+func (s *Server) Resize(processors int) {
+	s.gate.Resize(processors, s.config.readsAtOnce(processors))
+	s.lean.Resize(processors)
+}
 
 // ServeHTTPOn serves HTTP on a plain TCP listener until Shutdown.
 func (s *Server) ServeHTTPOn(listener net.Listener) error {

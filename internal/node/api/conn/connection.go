@@ -49,6 +49,7 @@ type Connection struct {
 
 	probation
 	queueing
+	polling
 
 	mu      sync.Mutex
 	owner   *owner // nil once it is closed
@@ -129,6 +130,9 @@ func isClosed(signal <-chan struct{}) bool {
 }
 
 func (c *Connection) Read(p []byte) (int, error) {
+	if c.polled {
+		return c.readSocket(p)
+	}
 	if c.bodyTurn.End(); c.handled.Load() {
 		n, err := c.readSocket(p)
 		if n > 0 && !c.Begin(c.bodyTurn) {
@@ -161,6 +165,9 @@ const (
 )
 
 func (c *Connection) Write(p []byte) (int, error) {
+	if c.polled {
+		return c.writePolled(p)
+	}
 	if c.OnProbation() && c.writes.Add(1) > mostWrites || c.tlsWritesTooOften() {
 		_ = c.Close()
 		return 0, net.ErrClosed

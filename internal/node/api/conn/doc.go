@@ -12,6 +12,7 @@
 // Throughout, a Connection hands over bytes only in a turn of package gate (connection.go). The layers above it count
 // what TLS (tls.go) and net/http (http.go) hold; package api does the same for gRPC. A Thaw (thaw.go) and the kernel
 // (hangup.go) say whether a request that was read may be one that its caller has given up.
+// A busy connection of HTTP is read in its poller's turn, and not in one of its own (polled.go).
 //
 // Its invariants:
 //

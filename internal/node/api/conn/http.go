@@ -104,10 +104,18 @@ func (c *HTTPConnection) Read(p []byte) (int, error) {
 		return n, nil
 	}
 	n, err := c.Conn.Read(p)
-	c.Raw.bodyTurn.End()
-	handled, heads := c.Raw.handled.Load(), p[:n]
+	if !c.Raw.polled {
+		c.Raw.bodyTurn.End()
+		c.count(p[:n])
+	}
+	return n, err
+}
+
+// count charges for what net/http would make of some bytes that have been read.
+func (c *HTTPConnection) count(heads []byte) {
+	handled := c.Raw.handled.Load()
 	if handled { // The end of a body may have the next request behind it.
-		_, heads, _ = bytes.Cut(heads[max(0, n-httpBufferBytes):], []byte(" HTTP/1."))
+		_, heads, _ = bytes.Cut(heads[max(0, len(heads)-httpBufferBytes):], []byte(" HTTP/1."))
 	}
 	if len(heads) > 0 {
 		c.recount(func() {
@@ -118,12 +126,16 @@ func (c *HTTPConnection) Read(p []byte) (int, error) {
 			}
 		})
 	}
-	return n, err
 }
 
 // Write gives up the turn, since the caller may not be reading. A handler then waits for another, so one that writes
 // in many pieces takes many turns.
 func (c *HTTPConnection) Write(p []byte) (int, error) {
+	if c.Raw.polled {
+		c.Raw.Answering.Add(1)
+		defer c.Raw.Answering.Add(-1)
+		return c.Conn.Write(p)
+	}
 	c.recount(func() {
 		if !c.judged {
 			c.headers, c.judged = min(c.headers+parsedHeaderBytes*c.commas, mostHeadersBytes), true
@@ -292,6 +304,9 @@ func Gated(server *http.Server) *http.Server {
 // noStore is on every answer but the console's files. A proxy that is told to cache would otherwise give out an old
 // record, an old not_found or an old /readyz, and to callers with no token.
 var noStore = []string{"no-store"}
+
+// NoStoreLine is that header as it is sent.
+const NoStoreLine = "Cache-Control: no-store\r\n"
 
 // ServeStrangers runs a server of public pages, such as the witness's, behind a gate of its own. security may be nil.
 func ServeStrangers(server *http.Server, listener net.Listener, security *tls.Config) error {

@@ -52,8 +52,12 @@ type shedding struct {
 
 func (s *shedding) now() int64 { return int64(time.Since(s.started)) }
 
-func (c *Connection) readAndTime(p []byte) (int, error) {
-	n, err := c.Conn.Read(p)
+func (c *Connection) readAndTime(p []byte) (n int, err error) {
+	if c.polled {
+		n, err = c.readPolled(p)
+	} else {
+		n, err = c.Conn.Read(p)
+	}
 	c.noteArrival(n, len(p))
 	return n, err
 }

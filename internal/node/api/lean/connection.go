@@ -7,6 +7,7 @@ import (
 	"io"
 	"net/http"
 	"runtime/debug"
+	"sync"
 	"sync/atomic"
 	"time"
 )
@@ -27,6 +28,12 @@ type connection struct {
 	idle   atomic.Bool
 	posted bool // the last request was a POST
 
+	// staying is held while a poller has the connection. To close TLS is to write, which only the poller may do then.
+	staying    sync.Mutex
+	answeredAt time.Time
+	// absence is how many more requests it serves itself before it joins a poller.
+	absence, lastAbsence int
+
 	watch watch
 	body  body
 }
@@ -44,6 +51,8 @@ func (c *connection) serve() (unread []byte) {
 	defer c.cancel()
 	defer context.AfterFunc(s.stopped, func() {
 		c.cancel()
+		c.staying.Lock()
+		defer c.staying.Unlock()
 		_ = c.conn.Close()
 	})()
 	defer context.AfterFunc(s.draining, func() {
@@ -72,8 +81,73 @@ func (c *connection) serve() (unread []byte) {
 			break
 		}
 		c.conn.Answered()
+		if !c.stayWithPoller() {
+			break
+		}
 	}
 	return nil
+}
+
+const (
+	// A stay that has served fewer requests than worthwhileStay has cost more than it saved.
+	worthwhileStay = 8
+	// After each such stay a connection serves twice as many requests itself before the next, up to longestAbsence.
+	longestAbsence = 256
+)
+
+// stayWithPoller has a poller serve the connection for as long as it will, if the connection is busy. It reports whether
+// the connection can then take another request.
+func (c *connection) stayWithPoller() bool {
+	conn, can := c.conn.(Pollable)
+	if !can || c.server.NewPasses == nil {
+		return true
+	}
+	before := c.answeredAt
+	c.answeredAt = time.Now()
+	if c.absence--; c.absence > 0 || c.answeredAt.Sub(before) > idleTime/2 || c.reader.Buffered() > 0 {
+		return true
+	}
+	m := c.stay(conn)
+	if m == nil {
+		c.absence = worthwhileStay
+		return true
+	}
+	if c.lastAbsence = min(2*c.lastAbsence+1, longestAbsence); m.served >= worthwhileStay {
+		c.lastAbsence = 0
+	}
+	c.absence, c.answeredAt = c.lastAbsence, m.answeredAt
+	return c.takeOver(m)
+}
+
+// stay returns once a poller has given the connection back, or nil if none takes it.
+func (c *connection) stay(conn Pollable) *member {
+	team, socket := conn.Team()
+	if team == "" {
+		return nil
+	}
+	c.staying.Lock()
+	defer c.staying.Unlock()
+	m := &member{of: c, conn: conn, socket: socket, left: make(chan struct{})}
+	if !c.server.join(team, m) {
+		return nil
+	}
+	<-m.left
+	unserved, _ := c.reader.Peek(c.reader.Buffered())
+	conn.EndPolling(unserved)
+	return m
+}
+
+// takeOver sends what the poller has left unsent, and reports whether the connection can take another request.
+func (c *connection) takeOver(m *member) bool {
+	_ = c.conn.SetWriteDeadline(time.Now().Add(c.server.full.WriteTimeout))
+	err := m.conn.CatchUp()
+	if m.sent != nil {
+		defer m.sent()
+		if err == nil {
+			_, err = c.conn.Write(m.answer)
+		}
+	}
+	return err == nil && !m.closes
 }
 
 // awaitRequest reports whether some bytes have come that are to be served.

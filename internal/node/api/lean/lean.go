@@ -4,6 +4,8 @@
 // and waits for it. On a virtual machine those wake-ups cost more than the request does. Here a request stays on its
 // connection's goroutine, and the watch for a hang-up starts only if the answer is slow to come.
 //
+// A busy connection need not wait for its next request either, since a poller reads it together with others (poller.go).
+//
 // A connection that sends anything unusual is passed to the server for good, with the bytes that were read from it, so
 // this package refuses nothing and needs to know only the plainest form of the protocol. It parses that itself, into
 // memory that the next request uses again, so a handler must not keep the request or its headers once it has returned.
@@ -29,6 +31,10 @@ type Conn interface {
 type Server struct {
 	full   *http.Server
 	prefix string
+	// NewPasses, if it is set before Serve, lets busy connections join pollers. It is given a team, one of its
+	// connections, and a function that has the poller make a pass.
+	NewPasses func(team string, of Conn, wake func()) Passes
+	teams     teams
 
 	draining, stopped context.Context
 	drain, stop       context.CancelFunc
@@ -42,10 +48,14 @@ type Server struct {
 // body.
 func New(full *http.Server, prefix string) *Server {
 	s := &Server{full: full, prefix: prefix}
+	s.teams.pollers = map[string][]*poller{}
 	s.draining, s.drain = context.WithCancel(context.Background())
 	s.stopped, s.stop = context.WithCancel(context.Background())
 	return s
 }
+
+// Resize sets how many pollers one team may have.
+func (s *Server) Resize(pollers int) { s.teams.mostEach.Store(int64(pollers)) }
 
 // Serve is [http.Server.Serve], for a listener whose connections are each a [Conn].
 func (s *Server) Serve(inner net.Listener) error {

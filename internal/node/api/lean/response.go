@@ -36,14 +36,18 @@ func (r *response) WriteHeader(status int) {
 	r.last = slices.Contains(r.header["Connection"], "close")
 	r.writer = writers.Get().(*bufio.Writer)
 	r.writer.Reset(r.of.conn)
-	head := strconv.AppendInt(append(r.writer.AvailableBuffer(), "HTTP/1.1 "...), int64(status), 10)
-	head = append(append(append(head, ' '), http.StatusText(status)...), "\r\n"...)
+	head := appendStatus(r.writer.AvailableBuffer(), status)
 	for name, values := range r.header {
 		for _, value := range values {
 			head = appendHeader(head, name, value)
 		}
 	}
 	_, _ = r.writer.Write(append(appendDate(head, time.Now()), "\r\n"...))
+}
+
+func appendStatus(head []byte, status int) []byte {
+	head = strconv.AppendInt(append(head, "HTTP/1.1 "...), int64(status), 10)
+	return append(append(append(head, ' '), http.StatusText(status)...), lineEnd...)
 }
 
 // appendHeader turns any line's end in the value into a space, as net/http does.

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"reflect"
+	"slices"
 	"strings"
 
 	"tidewell.dev/homeport/internal/limits"
@@ -30,7 +31,9 @@ func (in *input) screen(route *route) {
 		return
 	}
 	// An input that is already refused reads no body.
-	head := route.request(&input{http: in.http, refusal: errNotRead})
+	unread := *in
+	unread.refusal = errNotRead
+	head := route.request(&unread)
 	in.refuse(auth.Authorize(in.caller, head))
 	if in.refusal != nil {
 		in.discard()
@@ -44,11 +47,17 @@ func (in *input) body(most int) []byte {
 	if in.refusal != nil {
 		return nil
 	}
-	r := in.http
-	if encoding := r.Header.Get("Content-Encoding"); encoding != "" && encoding != "identity" {
+	if encoding := in.header.Get("Content-Encoding"); encoding != "" && encoding != "identity" {
 		in.refuse(validate.Invalid("send the body uncompressed"))
 	}
 	tooLong := func() { in.refuse(validate.TooLarge("the body may take %d bytes", most)) }
+	r := in.http
+	if r == nil {
+		if len(in.whole) > most {
+			tooLong()
+		}
+		return slices.Clone(in.whole)
+	}
 	size := most
 	if r.ContentLength > int64(most) {
 		tooLong()

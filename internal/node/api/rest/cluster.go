@@ -7,7 +7,10 @@ import (
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
-const clusterHeader = "Homeport-Cluster"
+const (
+	clusterHeader = "Homeport-Cluster"
+	regionHeader  = "Homeport-Region"
+)
 
 // KeepingToCluster lets a caller keep to one cluster. An address does not say whose node is there, and a rehearsal on
 // copied disks takes the real cluster's tokens. So /healthz gives the cluster's name, and a request that names another
@@ -33,7 +36,7 @@ func KeepingToCluster(name func() string, region pb.Region, next http.Handler) h
 				validate.Invalid("this address is of the cluster %q, and not of %.100q", name(), wanted[0]))
 		default:
 			w.Header()[clusterHeader] = wanted
-			w.Header().Set("Homeport-Region", region.Name())
+			w.Header().Set(regionHeader, region.Name())
 			delete(r.Header, clusterHeader) // No route takes it.
 			next.ServeHTTP(w, r)
 		}

@@ -44,14 +44,14 @@ func (l etagList) items(yield func(string) bool) {
 // etags reads a conditional header, refuses it unless it is "*" or a list of ETags, and returns how many it has.
 func (in *input) etags(p *parameter) (count int) {
 	wildcard, malformed := false, false
-	for item := range etagList(in.http.Header[p.Name]).items {
+	for item := range etagList(in.header.All(p.Name)).items {
 		tag := strings.TrimPrefix(item, "W/")
 		quoted := strings.Count(tag, `"`) == 2 && tag[0] == '"' && tag[len(tag)-1] == '"'
 		malformed = malformed || !quoted && (tag != item || strings.ContainsAny(tag, "\" \t"))
 		wildcard = wildcard || item == "*"
 		count++
 	}
-	empty := count == 0 && in.http.Header[p.Name] != nil
+	empty := count == 0 && in.header.All(p.Name) != nil
 	if empty || malformed || wildcard && count > 1 {
 		in.refuse(validate.Invalid("%s must be * alone, or ETags in quotes with commas between them", p.Name))
 	}

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"tidewell.dev/homeport/internal/limits"
+	"tidewell.dev/homeport/internal/node/api/plain"
 	"tidewell.dev/homeport/internal/node/api/validate"
 	"tidewell.dev/homeport/internal/verdict"
 	pb "tidewell.dev/homeport/proto/homeportv1"
@@ -20,7 +21,14 @@ import (
 // input reads the parts of an HTTP request. It keeps the first thing that is wrong with them, so
 // that a route reads as a plain translation.
 type input struct {
-	http    *http.Request
+	method string
+	path   string // as it was sent
+	header plain.Header
+	// Either http has the body and the names in the path, or whole and names have them.
+	http  *http.Request
+	whole []byte
+	names [2]pathName
+
 	caller  *pb.Credential
 	query   url.Values
 	refusal *pb.Error
@@ -31,19 +39,36 @@ type input struct {
 
 // newInput begins to read a request that takes these parameters, and refuses it if it has others.
 func newInput(r *http.Request, parameters []*parameter) *input {
-	takes := func(where string) func(string) bool {
-		return func(name string) bool {
-			return slices.ContainsFunc(parameters, func(p *parameter) bool { return p.In == where && p.Name == name })
+	in := &input{method: r.Method, path: cmp.Or(r.URL.RawPath, r.URL.Path), header: plain.HeaderOf(r.Header), http: r}
+	in.begin(r.URL.RawQuery, parameters, false)
+	return in
+}
+
+func (in *input) begin(query string, parameters []*parameter, namesCluster bool) {
+	takes := func(where, name string) bool {
+		return slices.ContainsFunc(parameters, func(p *parameter) bool { return p.Name == name && p.In == where })
+	}
+	takesHeader := func(name string) bool { return takes("header", name) || namesCluster && name == clusterHeader }
+	if query != "" {
+		in.parseQuery(query)
+		in.refuse(validate.Query(in.query, func(name string) bool { return takes("query", name) }))
+	}
+	in.refuse(validate.Headers(in.header.Names, takesHeader))
+	in.refuse(validate.Guards(in.header.Names, isRead(in.method), takesHeader))
+}
+
+func isRead(method string) bool { return method == http.MethodGet || method == http.MethodHead }
+
+func (in *input) pathValue(name string) string {
+	if in.http != nil {
+		return in.http.PathValue(name)
+	}
+	for _, n := range in.names {
+		if n.name == name {
+			return n.value
 		}
 	}
-	in := &input{http: r}
-	if r.URL.RawQuery != "" {
-		in.parseQuery()
-	}
-	in.refuse(validate.Query(in.query, takes("query")))
-	in.refuse(validate.Headers(r.Header, takes("header")))
-	in.refuse(validate.Guards(r.Header, r.Method == http.MethodGet || r.Method == http.MethodHead, takes("header")))
-	return in
+	return ""
 }
 
 func (in *input) refuse(refusal *pb.Error) { in.refusal = cmp.Or(in.refusal, refusal) }
@@ -58,9 +83,9 @@ func (in *input) lookup(p *parameter) (string, bool) {
 	var values []string
 	switch p.In {
 	case "path":
-		return strings.Clone(in.http.PathValue(p.Name)), true
+		return strings.Clone(in.pathValue(p.Name)), true
 	case "header":
-		values = in.http.Header[p.Name]
+		values = in.header.All(p.Name)
 	case "query":
 		values = in.query[p.Name]
 	}
@@ -76,14 +101,14 @@ func (in *input) lookup(p *parameter) (string, bool) {
 	return strings.Clone(values[0]), true
 }
 
-func (in *input) parseQuery() {
+func (in *input) parseQuery(query string) {
 	// A parameter of four bytes takes a hundred once it is parsed, and is kept while the request waits.
-	if strings.Count(in.http.URL.RawQuery, "&") >= limits.HeaderFields {
+	if strings.Count(query, "&") >= limits.HeaderFields {
 		in.refuse(validate.TooLarge("a query may have %d parameters", limits.HeaderFields))
 		return
 	}
 	var err error
-	in.query, err = url.ParseQuery(in.http.URL.RawQuery)
+	in.query, err = url.ParseQuery(query)
 	if err != nil {
 		in.refuse(validate.Invalid("the query cannot be read: %v", err))
 	}

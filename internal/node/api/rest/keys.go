@@ -1,7 +1,6 @@
 package rest
 
 import (
-	"cmp"
 	"strings"
 
 	"github.com/danielgtaylor/huma/v2"
@@ -46,8 +45,7 @@ func muxPattern(path string) string { return strings.Replace(path, "{key}", "{ke
 func (in *input) pathKey() string {
 	key := in.text(keyParameter)
 	if strings.Contains(key, "/") {
-		sent := cmp.Or(in.http.URL.RawPath, in.http.URL.Path)
-		isOneSegment := strings.Count(sent, "/") == strings.Count(recordPath, "/")
+		isOneSegment := strings.Count(in.path, "/") == strings.Count(recordPath, "/")
 		in.refuse(validate.That(isOneSegment, `write the "/" of a key as %2F in a URL`))
 	}
 	return key

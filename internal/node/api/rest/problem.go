@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"net/http"
 
+	"tidewell.dev/homeport/internal/node/api/plain"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
@@ -72,15 +73,30 @@ func describeFailed(refusal *pb.Error) (described []failedOp) {
 }
 
 func refuse(w http.ResponseWriter, r *http.Request, refusal *pb.Error) {
-	refuseWith(w, r, cmp.Or(statuses[refusal.Code], http.StatusInternalServerError), refusal)
+	refuseWith(w, r, statusOf(refusal), refusal)
+}
+
+func statusOf(refusal *pb.Error) int {
+	return cmp.Or(statuses[refusal.Code], http.StatusInternalServerError)
 }
 
 func refuseWith(w http.ResponseWriter, r *http.Request, status int, refusal *pb.Error) {
+	answer := &plain.Answer{}
+	addProblemWith(answer, r.Method, status, refusal)
+	send(w, answer)
+}
+
+// addProblem makes a refusal the answer to a request that had some method.
+func addProblem(w *plain.Answer, method string, refusal *pb.Error) {
+	addProblemWith(w, method, statusOf(refusal), refusal)
+}
+
+func addProblemWith(w *plain.Answer, method string, status int, refusal *pb.Error) {
 	p := problem{Title: http.StatusText(status), Status: status, Code: refusal.Code.Name(), Detail: refusal.Detail,
 		Epoch: refusal.Epoch, Owner: refusal.Owner.Name(), Token: refusal.Token, Provisional: refusal.Provisional}
 	p.Failed = describeFailed(refusal)
 	switch {
-	case r.Method == http.MethodGet || r.Method == http.MethodHead:
+	case isRead(method):
 	case refusal.OutcomeUnknown:
 		p.Outcome = "unknown"
 	default:
@@ -88,14 +104,15 @@ func refuseWith(w http.ResponseWriter, r *http.Request, status int, refusal *pb.
 	}
 	switch refusal.Code {
 	case pb.Code_CODE_OVERLOADED:
-		w.Header().Set("Retry-After", "1")
+		w.Add("Retry-After", "1")
 	case pb.Code_CODE_UNAUTHENTICATED:
-		w.Header().Set("WWW-Authenticate", "Bearer")
-		w.Header().Set("Connection", "close") // A stranger keeps none of the node's connections.
+		w.Add("Www-Authenticate", "Bearer")
+		w.Last = true
+		w.Add("Connection", "close") // A stranger keeps none of the node's connections.
 	}
 	if refusal.Token != "" {
-		showPrefix(w.Header(), refusal.Token, refusal.Epoch, refusal.Seq)
+		showPrefix(w, refusal.Token, refusal.Epoch, refusal.Seq)
 	}
 	body, _ := json.Marshal(p) // Strings and integers always encode.
-	respond(w, status, problemType, append(body, '\n'))
+	w.Respond(status, problemType, append(body, '\n'))
 }

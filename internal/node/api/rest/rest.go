@@ -10,11 +10,12 @@ import (
 	"net/http/pprof"
 	"path"
 	"slices"
-	"strconv"
 	"strings"
+	"sync"
 	"time"
 
 	"tidewell.dev/homeport/internal/limits"
+	"tidewell.dev/homeport/internal/node/api/plain"
 	"tidewell.dev/homeport/internal/node/api/validate"
 	"tidewell.dev/homeport/internal/node/auth"
 	pb "tidewell.dev/homeport/proto/homeportv1"
@@ -131,7 +132,7 @@ func (s server) unknownPath(w http.ResponseWriter, r *http.Request) {
 }
 
 func fixed(document []byte) http.HandlerFunc {
-	return func(w http.ResponseWriter, _ *http.Request) { respond(w, http.StatusOK, jsonType, document) }
+	return func(w http.ResponseWriter, _ *http.Request) { respond(w, jsonType, document) }
 }
 
 func probe(trouble func() *pb.Error) http.HandlerFunc {
@@ -140,7 +141,7 @@ func probe(trouble func() *pb.Error) http.HandlerFunc {
 			refuse(w, r, refusal)
 			return
 		}
-		respond(w, http.StatusOK, "text/plain; charset=utf-8", []byte("ok\n"))
+		respond(w, "text/plain; charset=utf-8", []byte("ok\n"))
 	}
 }
 
@@ -198,34 +199,47 @@ func (s server) serve(route *route) http.HandlerFunc {
 			return
 		}
 		s.node.Call(r, caller, request, func(response *pb.Response) {
-			if response.Unconfirmed {
-				response.MarkBody()
-				w.Header().Set(unconfirmedHeader, "true")
-			}
-			if response.AnsweredBy.Valid() {
-				w.Header().Set(answeredByHeader, response.AnsweredBy.Name())
-			}
-			if refusal := response.GetError(); refusal != nil {
-				refuse(w, r, refusal)
-			} else if route.answer != nil {
-				route.answer(w, in, response)
-			} else {
-				respondJSON(w, route.status(), JSON(response.Message()))
-			}
+			answer := answers.Get().(*plain.Answer)
+			defer answers.Put(answer)
+			defer answer.Reset()
+			route.respond(answer, in, response)
+			send(w, answer)
 		})
 	}
 }
 
-func respondJSON(w http.ResponseWriter, status int, body []byte) {
-	respond(w, status, jsonType, append(body, '\n'))
+var answers = sync.Pool{New: func() any { return &plain.Answer{} }}
+
+// respond translates the response to a request of the route.
+func (r *route) respond(w *plain.Answer, in *input, response *pb.Response) {
+	if response.Unconfirmed {
+		response.MarkBody()
+		w.Add(unconfirmedHeader, "true")
+	}
+	if response.AnsweredBy.Valid() {
+		w.Add(answeredByHeader, response.AnsweredBy.Name())
+	}
+	if refusal := response.GetError(); refusal != nil {
+		addProblem(w, in.method, refusal)
+	} else if r.answer != nil {
+		r.answer(w, in, response)
+	} else {
+		respondJSON(w, r.status(), JSON(response.Message()))
+	}
 }
 
-func respond(w http.ResponseWriter, status int, contentType string, body []byte) {
-	// The time to take an answer starts when there is one. Neither call fails but for a client that has left.
+func respondJSON(w *plain.Answer, status int, body []byte) {
+	w.Respond(status, jsonType, append(body, '\n'))
+}
+
+func respond(w http.ResponseWriter, contentType string, body []byte) {
+	answer := &plain.Answer{}
+	answer.Respond(http.StatusOK, contentType, body)
+	send(w, answer)
+}
+
+func send(w http.ResponseWriter, answer *plain.Answer) {
+	// The time to take an answer starts when there is one. The call fails only for a client that has left.
 	_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(limits.TransferTime))
-	header := w.Header()
-	header["Content-Type"] = []string{contentType}
-	header["Content-Length"] = []string{strconv.Itoa(len(body))}
-	w.WriteHeader(status)
-	_, _ = w.Write(body)
+	answer.Send(w)
 }

@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"tidewell.dev/homeport/internal/limits"
+	"tidewell.dev/homeport/internal/node/api/plain"
 	"tidewell.dev/homeport/internal/node/api/validate"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
@@ -26,7 +27,7 @@ type route struct {
 
 	request func(*input) *pb.Request
 	// answer may be nil if the response's message is the answer, and there is one status.
-	answer func(http.ResponseWriter, *input, *pb.Response)
+	answer func(*plain.Answer, *input, *pb.Response)
 }
 
 func (r *route) status() int {
@@ -125,7 +126,7 @@ func (in *input) place() (place uint64, given bool) {
 	return place, err == nil
 }
 
-func (v window) respond(w http.ResponseWriter, count int, appendItem func(b []byte, i int) []byte) {
+func (v window) respond(w *plain.Answer, count int, appendItem func(b []byte, i int) []byte) {
 	b, next := []byte(`{"items":[`), ""
 	for i := v.from; i < min(count, v.from+v.limit); i++ {
 		b = appendItem(appendComma(b), i)
@@ -146,7 +147,7 @@ func shortList(path, id, summary string, request *pb.Request, response proto.Mes
 			in.window()
 			return request.CloneVT()
 		},
-		answer: func(w http.ResponseWriter, in *input, response *pb.Response) {
+		answer: func(w *plain.Answer, in *input, response *pb.Response) {
 			list := response.Message().ProtoReflect().Get(items).List()
 			in.window().respond(w, list.Len(), func(b []byte, i int) []byte {
 				return appendMessage(b, list.Get(i).Message())

@@ -8,6 +8,7 @@ import (
 
 	"github.com/danielgtaylor/huma/v2"
 
+	"tidewell.dev/homeport/internal/node/api/plain"
 	"tidewell.dev/homeport/internal/node/api/validate"
 	"tidewell.dev/homeport/internal/node/auth"
 	pb "tidewell.dev/homeport/proto/homeportv1"
@@ -55,7 +56,7 @@ func adminRoutes() []*route {
 		request: func(in *input) *pb.Request {
 			return &pb.Request{Body: &pb.Request_ListCredentials{ListCredentials: listCredentials(in)}}
 		},
-		answer: func(w http.ResponseWriter, in *input, response *pb.Response) {
+		answer: func(w *plain.Answer, in *input, response *pb.Response) {
 			page := listCredentials(in).Page(response.GetListCredentials())
 			respondJSON(w, http.StatusOK, appendMessage(nil, page.ProtoReflect()))
 		},
@@ -157,7 +158,7 @@ func putCredential(in *input) *pb.Request {
 		Name: in.text(credentialParameter), Role: body.Role, Tenant: body.Tenant, SecretHash: hash[:]}}}}
 }
 
-func answerSecret(w http.ResponseWriter, in *input, response *pb.Response) {
+func answerSecret(w *plain.Answer, in *input, response *pb.Response) {
 	body := []byte("{}")
 	if response.GetDone().GetProvisional() {
 		body = []byte(`{"provisional":true}`)

@@ -7,6 +7,7 @@ import (
 	"github.com/danielgtaylor/huma/v2"
 
 	"tidewell.dev/homeport/internal/limits"
+	"tidewell.dev/homeport/internal/node/api/plain"
 	"tidewell.dev/homeport/internal/node/api/validate"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
@@ -57,7 +58,7 @@ func readChanges(in *input) *pb.Request {
 	return &pb.Request{Body: &pb.Request_Changes{Changes: q}}
 }
 
-func answerChanges(w http.ResponseWriter, _ *input, response *pb.Response) {
+func answerChanges(w *plain.Answer, _ *input, response *pb.Response) {
 	page := response.GetChanges()
 	size := page.SizeVT() + 100
 	for _, c := range page.Items {

@@ -6,12 +6,12 @@ import (
 	"math"
 	"net/http"
 	"slices"
-	"strconv"
 	"strings"
 
 	"github.com/danielgtaylor/huma/v2"
 
 	"tidewell.dev/homeport/internal/limits"
+	"tidewell.dev/homeport/internal/node/api/plain"
 	"tidewell.dev/homeport/internal/node/api/validate"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
@@ -120,13 +120,13 @@ func createTenant(in *input) *pb.Request {
 		IdempotencyKey: pb.NilIfEmpty(in.text(creationKeyParameter))}}}
 }
 
-func answerCreation(w http.ResponseWriter, _ *input, response *pb.Response) {
+func answerCreation(w *plain.Answer, _ *input, response *pb.Response) {
 	status := http.StatusOK
 	if response.GetCreateTenant().GetCreated() {
 		status = http.StatusCreated
 	}
 	if made := response.GetCreateTenant().GetMade(); made != nil {
-		w.Header()[tokenHeader] = []string{made.Token}
+		w.Add(tokenHeader, made.Token)
 	}
 	respondJSON(w, status, appendMessage(nil, response.GetCreateTenant().GetTenant().ProtoReflect()))
 }
@@ -170,7 +170,7 @@ func putRecord(in *input) *pb.Request {
 
 func mergeRecord(in *input) *pb.Request {
 	// A JSON Patch is an array, and as a merge patch an array would replace the whole document.
-	isJSONPatch := strings.Contains(strings.ToLower(in.http.Header.Get("Content-Type")), "json-patch")
+	isJSONPatch := strings.Contains(strings.ToLower(in.header.Get("Content-Type")), "json-patch")
 	in.refuse(validate.That(!isJSONPatch, "PATCH takes a JSON Merge Patch (RFC 7396), and no JSON Patch"))
 	request := writeRecord(in, in.body(limits.RecordBytes))
 	request.GetCommit().Ops[0].Merge = true
@@ -229,20 +229,20 @@ func commitOf(in *input, ops ...*pb.Op) *pb.Request {
 	return &pb.Request{Body: &pb.Request_Commit{Commit: request}}
 }
 
-func answerCommit(w http.ResponseWriter, in *input, response *pb.Response) {
+func answerCommit(w *plain.Answer, in *input, response *pb.Response) {
 	saved := response.GetCommit()
-	if in.http.Method == http.MethodDelete {
+	if in.method == http.MethodDelete {
 		saved = &pb.CommitResponse{Token: saved.Token, Epoch: saved.Epoch, Seq: saved.Seq, Span: saved.Span}
 	}
-	if in.http.Method == http.MethodPost && len(saved.Results) == 0 {
+	if in.method == http.MethodPost && len(saved.Results) == 0 {
 		saved = saved.CloneVT()
 		saved.Results = slices.Repeat([]*pb.OpResult{{}}, in.ops)
 	}
-	if in.http.Method == http.MethodPut || in.http.Method == http.MethodPatch {
-		w.Header()["ETag"] = []string{quoteETag(saved.Etag)}
+	if in.method == http.MethodPut || in.method == http.MethodPatch {
+		addETag(w, saved.Etag)
 	}
-	w.Header()[tokenHeader] = []string{saved.Token}
-	respondJSON(w, http.StatusOK, appendMessage(make([]byte, 0, 256), saved.ProtoReflect()))
+	w.Add(tokenHeader, saved.Token)
+	respondJSON(w, http.StatusOK, appendMessage(w.Room(256), saved.ProtoReflect()))
 }
 
 func getRecord(in *input) *pb.Request {
@@ -253,26 +253,29 @@ func getRecord(in *input) *pb.Request {
 		WaitMs: in.waitMs(), Latest: in.boolean(latestParameter)}}}
 }
 
-func answerRecord(w http.ResponseWriter, in *input, response *pb.Response) {
+func answerRecord(w *plain.Answer, in *input, response *pb.Response) {
 	record := response.GetGet()
-	w.Header()["ETag"] = []string{quoteETag(record.Etag)}
-	showPrefix(w.Header(), record.Token, record.Epoch, record.Seq)
-	unmet := etagList(in.http.Header[ifSameParameter.Name]).require(record.Etag)
+	addETag(w, record.Etag)
+	showPrefix(w, record.Token, record.Epoch, record.Seq)
+	unmet := etagList(in.header.All(ifSameParameter.Name)).require(record.Etag)
 	switch {
 	case unmet != nil:
-		refuse(w, in.http, unmet)
-	case etagList(in.http.Header[ifChangedParameter.Name]).matchesWeakly(record.Etag):
-		w.WriteHeader(http.StatusNotModified)
+		addProblem(w, in.method, unmet)
+	case etagList(in.header.All(ifChangedParameter.Name)).matchesWeakly(record.Etag):
+		w.Status = http.StatusNotModified
 	default:
-		respond(w, http.StatusOK, jsonType, record.Value)
+		w.Respond(http.StatusOK, jsonType, record.Value)
 	}
 }
 
 // showPrefix names the prefix of the tenant's order that a get has read.
-func showPrefix(header http.Header, token string, epoch, seq uint64) {
-	values := []string{token, strconv.FormatUint(epoch, 10), strconv.FormatUint(seq, 10)}
-	header[tokenHeader], header[epochHeader], header[seqHeader] = values[0:1:1], values[1:2:2], values[2:]
+func showPrefix(w *plain.Answer, token string, epoch, seq uint64) {
+	w.Add(tokenHeader, token)
+	w.AddNumber(epochHeader, epoch)
+	w.AddNumber(seqHeader, seq)
 }
+
+func addETag(w *plain.Answer, etag string) { w.Add("ETag", `"`, etag, `"`) }
 
 func listRecords(in *input) *pb.Request {
 	return &pb.Request{Body: &pb.Request_List{List: &pb.ListRequest{
@@ -283,8 +286,8 @@ func listRecords(in *input) *pb.Request {
 		After: pb.NilIfEmpty(in.text(afterParameter)), WaitMs: in.waitMs()}}}
 }
 
-func answerRecords(w http.ResponseWriter, _ *input, response *pb.Response) {
+func answerRecords(w *plain.Answer, _ *input, response *pb.Response) {
 	page := response.GetList()
-	w.Header()[tokenHeader] = []string{page.Token}
-	respondJSON(w, http.StatusOK, appendMessage(make([]byte, 0, page.SizeVT()+40*len(page.Items)+100), page.ProtoReflect()))
+	w.Add(tokenHeader, page.Token)
+	respondJSON(w, http.StatusOK, appendMessage(w.Room(page.SizeVT()+40*len(page.Items)+100), page.ProtoReflect()))
 }

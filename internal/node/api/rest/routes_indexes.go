@@ -10,6 +10,7 @@ import (
 	"github.com/danielgtaylor/huma/v2"
 
 	"tidewell.dev/homeport/internal/limits"
+	"tidewell.dev/homeport/internal/node/api/plain"
 	"tidewell.dev/homeport/internal/node/api/validate"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
@@ -116,7 +117,7 @@ func putIndex(in *input) *pb.Request {
 	}}}
 }
 
-func answerPutIndex(w http.ResponseWriter, _ *input, response *pb.Response) {
+func answerPutIndex(w *plain.Answer, _ *input, response *pb.Response) {
 	status := http.StatusOK
 	if response.GetPutIndex().GetCreated() {
 		status = http.StatusCreated
@@ -129,16 +130,16 @@ func getIndex(in *input) *pb.Request {
 	return getTenant(in)
 }
 
-func answerIndex(w http.ResponseWriter, in *input, response *pb.Response) {
+func answerIndex(w *plain.Answer, in *input, response *pb.Response) {
 	name := in.text(indexParameter)
 	if x := response.GetTenant().Index(name); x != nil {
 		respondJSON(w, http.StatusOK, JSON(x))
 	} else {
-		refuse(w, in.http, pb.NoSuchIndex(name))
+		addProblem(w, in.method, pb.NoSuchIndex(name))
 	}
 }
 
-func answerIndexes(w http.ResponseWriter, _ *input, response *pb.Response) {
+func answerIndexes(w *plain.Answer, _ *input, response *pb.Response) {
 	respondJSON(w, http.StatusOK, JSON(&pb.Indexes{Items: response.GetTenant().GetIndexes()}))
 }
 

@@ -8,6 +8,7 @@ import (
 	"github.com/danielgtaylor/huma/v2"
 
 	"tidewell.dev/homeport/internal/core/shard/ownership"
+	"tidewell.dev/homeport/internal/node/api/plain"
 	"tidewell.dev/homeport/internal/node/api/validate"
 	"tidewell.dev/homeport/internal/node/auth"
 	pb "tidewell.dev/homeport/proto/homeportv1"
@@ -48,7 +49,7 @@ func listLogs(in *input) *pb.Request {
 	return getRoutes(in)
 }
 
-func answerLogs(w http.ResponseWriter, in *input, response *pb.Response) {
+func answerLogs(w *plain.Answer, in *input, response *pb.Response) {
 	shards := len(response.GetRoutes().GetShards())
 	in.window().respond(w, 2*shards, func(b []byte, i int) []byte {
 		return extend(append(b, "{}"...), "name", pb.LogName(pb.East+pb.Region(i/shards), uint32(i%shards)))
@@ -75,7 +76,7 @@ func readLog(in *input) *pb.Request {
 	return &pb.Request{Body: &pb.Request_ReadLog{ReadLog: request}}
 }
 
-func answerLog(w http.ResponseWriter, _ *input, response *pb.Response) {
+func answerLog(w *plain.Answer, _ *input, response *pb.Response) {
 	page, next := response.GetReadLog(), ""
 	if n := len(page.Items); n > 0 && page.Items[n-1].Offset < page.End {
 		next = strconv.FormatUint(page.Items[n-1].Offset, 10) + "." + page.Mark

@@ -7,6 +7,7 @@ import (
 	"github.com/danielgtaylor/huma/v2"
 
 	"tidewell.dev/homeport/internal/limits"
+	"tidewell.dev/homeport/internal/node/api/plain"
 	"tidewell.dev/homeport/internal/node/api/validate"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
@@ -130,7 +131,7 @@ func postFailover(in *input) *pb.Request {
 		UnixMs: body.UnixMs}}}
 }
 
-func answerFailover(w http.ResponseWriter, _ *input, response *pb.Response) {
+func answerFailover(w *plain.Answer, _ *input, response *pb.Response) {
 	status := http.StatusAccepted
 	if response.GetFailoverPlan() != nil {
 		status = http.StatusOK

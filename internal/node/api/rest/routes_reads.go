@@ -7,6 +7,7 @@ import (
 	"github.com/danielgtaylor/huma/v2"
 
 	"tidewell.dev/homeport/internal/limits"
+	"tidewell.dev/homeport/internal/node/api/plain"
 	"tidewell.dev/homeport/internal/node/api/validate"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
@@ -70,9 +71,9 @@ func postReads(in *input) *pb.Request {
 	}}}
 }
 
-func answerReads(w http.ResponseWriter, _ *input, response *pb.Response) {
+func answerReads(w *plain.Answer, _ *input, response *pb.Response) {
 	read := response.GetGetMany()
-	w.Header()[tokenHeader] = []string{read.Token}
+	w.Add(tokenHeader, read.Token)
 	room := make([]byte, 0, read.SizeVT()+40*len(read.Items)+100)
 	respondJSON(w, http.StatusOK, appendMessage(room, read.ProtoReflect()))
 }

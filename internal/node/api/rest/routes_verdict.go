@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"net/http"
 
+	"tidewell.dev/homeport/internal/node/api/plain"
 	"tidewell.dev/homeport/internal/node/api/validate"
 	"tidewell.dev/homeport/internal/node/auth"
 	"tidewell.dev/homeport/internal/verdict"
@@ -70,7 +71,7 @@ func parseStatus(text []byte) (*pb.StatusResponse, error) {
 	return status, err
 }
 
-func answerVerdict(w http.ResponseWriter, in *input, _ *pb.Response) {
+func answerVerdict(w *plain.Answer, in *input, _ *pb.Response) {
 	body, _ := json.Marshal(verdict.Of(in.reports...)) // It has only strings and booleans.
 	respondJSON(w, http.StatusOK, body)
 }

@@ -1,6 +1,7 @@
 package validate
 
 import (
+	"maps"
 	"slices"
 	"strings"
 
@@ -13,7 +14,7 @@ import (
 
 // Headers refuses a header, or a name in gRPC's metadata, that begins with "Homeport-" and is not taken.
 // Other headers are left alone but for [Guards], since proxies and browsers add their own.
-func Headers(given map[string][]string, taken func(name string) bool) *pb.Error {
+func Headers(given []string, taken func(name string) bool) *pb.Error {
 	const ours = "Homeport-"
 	return unknownName("header", given, func(name string) bool {
 		return len(name) < len(ours) || !strings.EqualFold(name[:len(ours)], ours) || taken(name)
@@ -31,10 +32,10 @@ var guards = []struct {
 }
 
 // Guards refuses a standard header, or such a name in gRPC's metadata, that would guard the request and is not taken.
-func Guards(given map[string][]string, reads bool, taken func(name string) bool) *pb.Error {
+func Guards(given []string, reads bool, taken func(name string) bool) *pb.Error {
 	return unknownName("header", given, func(name string) bool {
 		for _, guard := range guards {
-			if strings.EqualFold(name, guard.name) {
+			if len(name) == len(guard.name) && strings.EqualFold(name, guard.name) {
 				return reads && guard.needlessOnReads || taken(name)
 			}
 		}
@@ -44,12 +45,12 @@ func Guards(given map[string][]string, reads bool, taken func(name string) bool)
 
 // Query refuses a query parameter that is not taken.
 func Query(given map[string][]string, taken func(name string) bool) *pb.Error {
-	return unknownName("query parameter", given, taken)
+	return unknownName("query parameter", slices.Collect(maps.Keys(given)), taken)
 }
 
-func unknownName(kind string, given map[string][]string, known func(name string) bool) *pb.Error {
+func unknownName(kind string, given []string, known func(name string) bool) *pb.Error {
 	var unknown []string
-	for name := range given {
+	for _, name := range given {
 		if !known(name) {
 			unknown = append(unknown, name)
 		}
