@@ -102,6 +102,9 @@ func (n *node) release(k *call) {
 
 // heard delivers a batch of responses. Those to calls that were taken back are dropped.
 func (n *node) heard(batch *pb.ResponseBatch, responses ...[]byte) {
+	ago := since(int64(batch.Clock))
+	heardAt := clock()
+	stageBatches.Add(1)
 	n.quiet.Store(0)
 	n.askedGaps.reads.Store(int64(time.Duration(batch.ReadGapUs) * time.Microsecond))
 	n.askedGaps.writes.Store(int64(time.Duration(batch.WriteGapUs) * time.Microsecond))
@@ -129,11 +132,11 @@ func (n *node) heard(batch *pb.ResponseBatch, responses ...[]byte) {
 		n.speed.observe(clock() - calls[i].left)
 	}
 	n.region.crowd.leave(calls...)
-	n.deliver(calls, responses)
+	n.deliver(calls, responses, ago, heardAt)
 }
 
 // deliver gives each response to its call, unless that is nil.
-func (n *node) deliver(calls []*call, responses [][]byte) {
+func (n *node) deliver(calls []*call, responses [][]byte, ago, heardAt time.Duration) {
 	var lent record
 	judged, now := false, clock()
 	for i, k := range calls {
@@ -155,6 +158,7 @@ func (n *node) deliver(calls []*call, responses [][]byte) {
 		if response.GetCommit() != nil {
 			n.region.written.note(k.tenant, now)
 		}
+		noteStages(k, ago, heardAt)
 		ends := k.endsWith(response)
 		k.answered(response)
 		if ends {

@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"tidewell.dev/homeport/client"
 	"tidewell.dev/homeport/internal/bench"
 	"tidewell.dev/homeport/internal/bench/results"
 	"tidewell.dev/homeport/internal/bench/workload"
@@ -64,7 +65,9 @@ func (c *cluster) measure(ctx context.Context, t traffic, rate float64) (results
 	var watchErr error
 	warmUp := t.phase(rate, 1+*seconds/4)
 	report, err := c.offer(ctx, []string{warmUp, t.phase(rate, *seconds)}, func() {
+		client.Stages()
 		nodes, watchErr = c.watchNodes(ctx, t.name, time.Duration(*seconds)*time.Second)
+		fmt.Print(client.Stages())
 	})
 	if report == nil {
 		return results.Phase{}, err
