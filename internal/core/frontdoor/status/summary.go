@@ -2,6 +2,7 @@ package status
 
 import (
 	"slices"
+	"time"
 
 	"tidewell.dev/homeport/internal/core/frontdoor/router/routerpb"
 	"tidewell.dev/homeport/internal/core/rota"
@@ -13,8 +14,12 @@ import (
 // plain ones that it leads, and leaves out its followers that rest. If that leaves any doubt of who leads a shard, the
 // survey is made again in full.
 
-// reportsAtOnce keeps a node with many shards from holding up its loop.
-const reportsAtOnce = rota.Few
+// A node with many shards reports on reportsAtOnce, and then leaves its loop for reportsGap. Soon would not do: a process
+// with one thread looks at the network only when its loop sleeps.
+const (
+	reportsAtOnce = rota.Few
+	reportsGap    = 500 * time.Microsecond
+)
 
 // reportShards adds these replicas to an answer, some in each turn of the loop.
 func (r *Region) reportShards(a *routerpb.Answer, replicas []*shard.Shard, summary *routerpb.Summary, done func()) {
@@ -34,7 +39,7 @@ func (r *Region) reportShards(a *routerpb.Answer, replicas []*shard.Shard, summa
 		a.Shards = append(a.Shards, report)
 	}
 	if len(now) < len(replicas) {
-		r.m.Soon(func() { r.reportShards(a, replicas[len(now):], summary, done) })
+		r.m.After(reportsGap, func() { r.reportShards(a, replicas[len(now):], summary, done) })
 		return
 	}
 	if summary.GetSum() != nil {
