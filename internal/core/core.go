@@ -98,6 +98,7 @@ type Core struct {
 
 // Start opens the node's store and starts its parts. It runs on the loop.
 func Start(m machine.Machine, c Config) (*Core, error) {
+	m = machine.NewMetronome(m, limits.RaftTick)
 	d := directory.New(m, directory.Config{
 		Shards: c.Shards, Founders: c.Founders, Remote: c.Remote, Zone: c.Zone, GRPC: c.GRPC, HTTP: c.HTTP,
 		ReplaceAfter: c.ReplaceAfter, Version: c.Version, NewestLevel: c.NewestLevel, FS: c.FS, Dir: c.Dir,

@@ -21,7 +21,7 @@ const (
 	failedElections = 2*ElectionRound + 4*ElectionRound
 	// Lump is how long a busy leader may leave a follower without what no commit needs it to have.
 	Lump = 20 * time.Millisecond
-	// Rest is the longest that a node with many shards leaves one of them unattended.
+	// Rest is the longest that a node with many shards leaves a replica unattended.
 	Rest = 6 * RaftHeartbeat
 	// StaleAfter is how long a replica counts as current once it has proved that it is.
 	StaleAfter = 3 * time.Second

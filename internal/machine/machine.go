@@ -64,6 +64,10 @@ type Machine interface {
 
 // Every runs f on the loop again and again, period apart.
 func Every(m Machine, period time.Duration, f func()) {
+	if metronome, ok := m.(*Metronome); ok && period%metronome.beat == 0 {
+		metronome.add(period, f)
+		return
+	}
 	var run func()
 	run = func() {
 		f()

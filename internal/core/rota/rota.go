@@ -20,8 +20,8 @@ const Few = 64
 
 // Rota is a set of members. It belongs to the loop.
 type Rota[T any] struct {
-	period int64 // beats
-	few    int
+	period, settling int64 // beats
+	few              int
 
 	all   []T      // replaced, never changed
 	ids   []uint32 // the same
@@ -54,9 +54,10 @@ type Seat struct {
 	index int // -1 once the member is removed
 }
 
-// New returns a rota in which each member is visited at least once in so many beats. If always is set, even a few rest.
-func New[T any](period int, always bool) *Rota[T] {
-	r := &Rota[T]{period: int64(period), few: Few}
+// New returns a rota in which each member is visited at least once in a period. One that is new is stirred for settling,
+// as are all by StirAll. Both are in beats. If always is set, even a few rest.
+func New[T any](period, settling int, always bool) *Rota[T] {
+	r := &Rota[T]{period: int64(period), settling: int64(settling), few: Few}
 	if always {
 		r.few = 0
 	}
@@ -70,7 +71,7 @@ func (r *Rota[T]) Add(id uint32, member T) *Seat {
 	r.ids = slices.Insert(slices.Clone(r.ids), i, id)
 	r.all = slices.Insert(slices.Clone(r.all), i, member)
 	r.seats = slices.Insert(r.seats, i, seat)
-	r.dues = slices.Insert(r.dues, i, due{until: r.beat + r.period, turn: r.added % r.period})
+	r.dues = slices.Insert(r.dues, i, due{until: r.beat + r.settling, turn: r.added % r.period})
 	r.added++
 	r.renumber(i)
 	return seat
@@ -138,8 +139,8 @@ func (r *Rota[T]) list(also func(i int) bool) (members []T) {
 	return members
 }
 
-// StirAll stirs every member for a period.
-func (r *Rota[T]) StirAll() { r.allUntil = r.beat + r.period }
+// StirAll stirs every member for a while.
+func (r *Rota[T]) StirAll() { r.allUntil = r.beat + r.settling }
 
 func (c *clock) allStirred() bool { return !c.rests || c.allUntil >= c.beat }
 

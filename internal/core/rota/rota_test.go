@@ -6,7 +6,7 @@ import (
 )
 
 func filled(members int) (*Rota[int], []*Seat) {
-	r := New[int](6, false)
+	r := New[int](6, 6, false)
 	seats := make([]*Seat, members)
 	for id := range slices.Backward(seats) {
 		seats[id] = r.Add(uint32(id), id)

@@ -193,7 +193,7 @@ func Open(m machine.Machine, c Config) (*Host, error) {
 	h := &Host{m: m, config: c, name: m.Self().Name, groups: map[GroupID]*Group{}, peers: map[uint64]*peer{}, now: 1}
 	h.syncer = syncer{host: h, open: 1}
 	h.peerSet = h.newPeerSet()
-	h.rota = rota.New[*Group](restBeats, c.ActsLarge)
+	h.rota = rota.New[*Group](restBeats, restBeats, c.ActsLarge)
 	h.lumps.host = h
 	h.leftAt = map[GroupID]uint32{}
 	h.pressure.Store(&Pressure{})
@@ -216,7 +216,7 @@ func Open(m machine.Machine, c Config) (*Host, error) {
 	h.repairs = call.NewLine(m, machine.TopicRepair, h.answerRepair)
 	h.gaps = call.NewLine(m, machine.TopicGap, h.answerGap)
 	h.probeDisk()
-	m.After(tick, h.tick)
+	machine.Every(m, tick, h.tick)
 	return h, nil
 }
 
@@ -357,7 +357,6 @@ func (h *Host) tick() {
 		return
 	}
 	h.now++
-	h.m.After(tick, h.tick)
 
 	groups := h.groupsForTick()
 	h.watchHealth()

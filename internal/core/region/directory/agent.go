@@ -11,7 +11,10 @@ import (
 	"tidewell.dev/homeport/internal/release"
 )
 
-const stockParts = 50
+const (
+	stockParts = 50
+	sizesGap   = 15 * time.Second
+)
 
 // agent keeps this node's session with the controller.
 //
@@ -35,12 +38,13 @@ type agent struct {
 	heard    machine.Instant // zero if the session is over
 	updated  machine.Instant // when any controller last spoke
 
-	beating   cooldown
-	meter     workMeter
-	holdings  *directorypb.Holdings
-	fellows   []string // the voters of the groups in holdings
-	stockPart int      // of the resting replicas, that was last looked at
-	confirmed uint64   // the revision of holdings that the controller has
+	beating      cooldown
+	meter        workMeter
+	holdings     *directorypb.Holdings
+	fellows      []string // the voters of the groups in holdings
+	stockPart    int      // of the resting replicas, that was last looked at
+	stockTakenAt machine.Instant
+	confirmed    uint64 // the revision of holdings that the controller has
 
 	obeyed    uint64 // the edition last placed
 	reminding cooldown
@@ -207,6 +211,7 @@ func (a *agent) takeStock() bool {
 	if a.holdings != nil && a.holdingsStand() {
 		return false
 	}
+	a.stockTakenAt = a.m.Now()
 	replicas := a.host.Replicas()
 	a.fellows = nil
 	for _, c := range replicas {
@@ -230,26 +235,29 @@ func (a *agent) takeStock() bool {
 func (a *agent) holdingsStand() bool {
 	told := a.holdings
 	replicas, resting := a.host.RestlessReplicas()
+	// With many replicas some size has always changed, and each report of holdings costs both ends a pass over all.
+	sizesCount := resting == 0 || a.m.Now().Sub(a.stockTakenAt) >= sizesGap
+	isNews := func(r replica.ReplicaReport) bool { return a.isNews(r, sizesCount) }
 	a.stockPart = (a.stockPart + 1) % stockParts
 	return uint32(a.host.Level()) == told.RecordedLevel && a.Disk() == told.Disk && slices.Equal(a.missed(), told.Missed) &&
-		len(replicas)+resting == len(told.Replicas) && !slices.ContainsFunc(replicas, a.isNews) &&
-		!slices.ContainsFunc(a.host.PartOfReplicas(a.stockPart, stockParts), a.isNews)
+		len(replicas)+resting == len(told.Replicas) && !slices.ContainsFunc(replicas, isNews) &&
+		!slices.ContainsFunc(a.host.PartOfReplicas(a.stockPart, stockParts), isNews)
 }
 
 // missed returns the fellow voters that this node does not hear.
 func (a *agent) missed() []string { return slices.DeleteFunc(slices.Clone(a.fellows), a.host.Up) }
 
-func (a *agent) isNews(r replica.ReplicaReport) bool {
+func (a *agent) isNews(r replica.ReplicaReport, sizeCounts bool) bool {
 	i, found := slices.BinarySearchFunc(a.holdings.Replicas, uint32(r.ID), func(told *directorypb.Replica, id uint32) int {
 		return cmp.Compare(told.Group, id)
 	})
-	return !found || !a.sameReplica(r, a.holdings.Replicas[i])
+	return !found || !sameReplica(r, a.holdings.Replicas[i]) ||
+		sizeCounts && resized(a.holdings.Replicas[i].Bytes, a.host.StoredBytes(r.ID))
 }
 
-func (a *agent) sameReplica(r replica.ReplicaReport, told *directorypb.Replica) bool {
+func sameReplica(r replica.ReplicaReport, told *directorypb.Replica) bool {
 	return (r.Status.Ready && !r.Behind) == told.Ready && r.Status.Leading == told.Leading &&
-		r.Settled == told.Settled && r.Status.RaftTerm == told.RaftTerm && slices.Equal(r.Voters, told.Voters) &&
-		!resized(told.Bytes, a.host.StoredBytes(r.ID))
+		r.Settled == told.Settled && r.Status.RaftTerm == told.RaftTerm && slices.Equal(r.Voters, told.Voters)
 }
 
 func (a *agent) report(editions *directorypb.Editions) {

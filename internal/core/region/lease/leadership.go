@@ -1,10 +1,9 @@
 package lease
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
-
-	"google.golang.org/protobuf/proto"
 
 	"tidewell.dev/homeport/internal/codec"
 	"tidewell.dev/homeport/internal/core/region/lease/leasepb"
@@ -33,7 +32,7 @@ type leadership struct {
 	// newcomer is who last spoke for another founding of that region.
 	newcomer machine.Peer
 	// told is the news that the nodes were last nudged about.
-	told *leasepb.Share
+	told []byte
 
 	requests
 }
@@ -243,10 +242,11 @@ func (l *leadership) nudge() {
 	if now < share.expires {
 		news.Remaining = 1
 	}
-	if near == nil || proto.Equal(news, l.told) {
+	encoded := codec.Encode(news) // Comparing messages by reflection would take several times as long.
+	if near == nil || bytes.Equal(encoded, l.told) {
 		return
 	}
-	l.told = news
+	l.told = encoded
 	e := &leasepb.Envelope{Body: &leasepb.Envelope_Nudge{Nudge: s.stamp(now)}}
 	for _, member := range near.Members {
 		if member.Peer != s.m.Self().Peer {

@@ -133,7 +133,8 @@ func New(m machine.Machine, geography directory.Geography, holder *lease.Service
 		replicas: map[uint32]*lagProbes{}, failedUntil: map[pairing]machine.Instant{}, readers: readers{m: m},
 		remoteKeeping: map[uint32]machine.Instant{}, leaders: map[string]int{},
 	}
-	mr.rota, mr.lastRest = rota.New[*lagProbes](restBeats, config.ActsLarge), m.Self().BootID
+	mr.rota, mr.lastRest = rota.New[*lagProbes](int(longestRest/heartbeatPeriod), restBeats, config.ActsLarge), m.Self().BootID
+	mr.heartbeats = 1 // Full ones then go out with the replicas' heartbeats.
 	holder.SetClaimant(mr)
 	mr.near = call.NewLine(m, machine.TopicLagProbes, mr.showLagProbes)
 	mr.remote = call.NewLine(m, machine.TopicRemoteWrite, mr.receiveRemoteWrite)

@@ -17,7 +17,7 @@ import (
 )
 
 // On a node with many shards, one that has nothing on its way in either direction rests (package rota). It looks around
-// only once in limits.Rest, and its beat is left out of the node's envelopes.
+// only once in longestRest, and its beat is left out of the node's envelopes.
 //
 // Its peer shard must still hear it, and learn that it has written nothing. So a stream that comes to rest gives its last
 // beat a number. From then on the node's heartbeats list that number, with a fresh date, and the receiver takes that
@@ -26,6 +26,9 @@ import (
 // The one rule that an answer depends on is this: whatever changes a beat stirs its stream first, which ends the number.
 
 const (
+	// longestRest can be longer than a replica's, since no proof waits for a stream's turn.
+	longestRest = 3 * limits.Rest
+	// restBeats is how long a stream that is unsettled does not rest.
 	restBeats = int(limits.Rest / heartbeatPeriod)
 	// restBits is how much of an entry of Envelope.Resting is the number. The rest is the shard.
 	restBits = 48

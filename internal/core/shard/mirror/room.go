@@ -98,7 +98,7 @@ func (s *stream) tickPeriod() time.Duration {
 		return tickPeriod
 	}
 	const steps = 64
-	return tickPeriod + (longestTick-tickPeriod-2*limits.Rest)*time.Duration(s.shard.ID%steps)/steps
+	return tickPeriod + (longestTick-tickPeriod-longestRest-limits.Rest)*time.Duration(s.shard.ID%steps)/steps
 }
 
 func (s *stream) tickDue() bool {
