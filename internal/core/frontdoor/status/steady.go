@@ -3,8 +3,6 @@ package status
 import (
 	"slices"
 	"time"
-
-	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
 const (
@@ -12,6 +10,8 @@ const (
 	untriedLinkPause = 20 * time.Millisecond
 	// handoverPause is ample for a planned change of leaders to end.
 	handoverPause = 150 * time.Millisecond
+	// mostSurveys keeps a status within the second that its callers wait.
+	mostSurveys = 6
 )
 
 // steadySurvey returns a survey that takes no step of a planned restart for a fault. A process that has just started has
@@ -21,12 +21,27 @@ func (r *Region) steadySurvey(brief bool, done func(*survey)) {
 		r.m.After(untriedLinkPause, func() { r.steadySurvey(brief, done) })
 		return
 	}
+	r.surveyPastHandovers(brief, nil, mostSurveys, done)
+}
+
+// surveyPastHandovers is given the shards that had no leader in the last survey. While shards move, one handover follows
+// another, so only a shard that has none twice in a row ends the wait.
+func (r *Region) surveyPastHandovers(brief bool, unled []int, surveys int, done func(*survey)) {
 	r.survey(brief, func(s *survey) {
-		leaderless := slices.ContainsFunc(s.shards, func(report *pb.ShardStatus) bool { return report.GetLeader() == "" })
-		if leaderless && len(r.silentNodes(s)) == 0 {
-			r.m.After(handoverPause, func() { r.survey(brief, done) })
+		var now []int
+		for id, report := range s.shards {
+			if report.GetLeader() == "" {
+				now = append(now, id)
+			}
+		}
+		stillUnled := slices.ContainsFunc(now, func(id int) bool {
+			_, was := slices.BinarySearch(unled, id)
+			return was
+		})
+		if len(now) == 0 || stillUnled || surveys == 1 || len(r.silentNodes(s)) > 0 {
+			done(s)
 			return
 		}
-		done(s)
+		r.m.After(handoverPause, func() { r.surveyPastHandovers(brief, now, surveys-1, done) })
 	})
 }

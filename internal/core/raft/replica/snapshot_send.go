@@ -20,6 +20,8 @@ const (
 	transfersAtOnce = 2
 	transferTimeout = 5 * second
 	offerEvery      = second / 5
+	// longestChunkRest bounds the rest after a chunk, and the time for which its reading gives way.
+	longestChunkRest = 100 * time.Millisecond
 )
 
 // outgoing is a snapshot on its way to a follower, one chunk at a time.
@@ -185,7 +187,7 @@ func (sn *snapshotter) rest(o *outgoing) time.Duration {
 	if _, most := sn.host.chunkBytes(); sn.overdue(o) > most {
 		return 0
 	}
-	return min(sn.host.m.Now().Sub(o.sentAt)/2, 100*time.Millisecond)
+	return min(sn.host.m.Now().Sub(o.sentAt)/2, longestChunkRest)
 }
 
 func (sn *snapshotter) sendChunk(f *follower, o *outgoing) {
@@ -198,9 +200,13 @@ func (sn *snapshotter) sendChunk(f *follower, o *outgoing) {
 	least, most := sn.host.chunkBytes()
 	size := min(max(sn.overdue(o), least), most)
 	o.sentBytes += size
+	way := &stints{}
+	if size == least { // It is not overdue, so clients go first.
+		way = &stints{m: sn.host.m, until: sn.host.m.Now().Add(longestChunkRest)}
+	}
 	var next []byte
 	sn.host.offLoop(func() (err error) {
-		next, err = sn.readChunk(chunk, o.view, o.next, sn.id.prefixEnd(), int(size))
+		next, err = sn.readChunk(chunk, o.view, o.next, sn.id.prefixEnd(), int(size), way)
 		return err
 	}, func(err error) {
 		o.reading = false
@@ -226,10 +232,11 @@ func (sn *snapshotter) sendChunk(f *follower, o *outgoing) {
 // readChunk fills a chunk with about size bytes of pairs from a key on, and returns the key after them, if any.
 // A value that is damaged ends the chunk, and goes as its checksum.
 func (sn *snapshotter) readChunk(
-	chunk *replicapb.Chunk, view *storage.Snapshot, from, end []byte, size int,
+	chunk *replicapb.Chunk, view *storage.Snapshot, from, end []byte, size int, way *stints,
 ) (next []byte, err error) {
 	pairs := make([]byte, 0, size+size/8)
 	err = storage.ScanPastDamage(view, from, end, func(key, value []byte, damage *engine.Damage) bool {
+		way.giveWayIfDue()
 		switch {
 		case len(pairs) >= size || chunk.Damaged != nil:
 			next = slices.Clone(key)
