@@ -763,6 +763,7 @@ what that cost, which test shows it and who found it.
 - [1560. Lag left out what former machines wrote](bugs/1560-lag-left-out-what-former-machines-wrote.md)
 - [1561. Every start raised `link_down`](bugs/1561-every-start-raised-link-down.md)
 - [1562. A stall just after the founding needs `recover`](bugs/1562-a-stall-just-after-the-founding-needs-recover.md)
+- [1920. A restart in a cluster's first second needed an operator](bugs/1920-a-restart-in-the-first-second-needed-an-operator.md)
 - [1600. A leader answered a query before the upgrade was finished](bugs/1600-a-leader-answered-a-query-before-the-upgrade.md)
 - [1601. A rival takeover lost an index](bugs/1601-a-rival-takeover-lost-an-index.md)
 - [1660. A new CPU limit was ignored](bugs/1660-a-new-cpu-limit-was-ignored.md)

@@ -82,7 +82,11 @@ func (f *clusterMapFile) flush() {
 		} else {
 			f.m.Log().Warn("cannot save the cluster maps", "error", err)
 		}
-		f.m.After(keepGap, func() {
+		gap := keepGap
+		if err == nil && len(saved.Remote.GetGroups()) == 0 {
+			gap = 0 // A process that restarts without the other region's map cannot ask that whether it may go on.
+		}
+		f.m.After(gap, func() {
 			f.busy = false
 			f.flush()
 		})
