@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"slices"
 	"strconv"
-	"sync"
 	"time"
 
 	"tidewell.dev/homeport/internal/limits"
@@ -121,11 +120,10 @@ type call struct {
 	stalls    int     // attempts that were taken back for that
 	stalledIn *region // where the last of them was
 
+	nextSpare *call // see spare.go
+
 	small [192]byte // has room for encoded, if the request is a usual read
 }
-
-// spareCalls are all zero.
-var spareCalls = sync.Pool{New: func() any { return new(call) }}
 
 // Send starts a call and returns at once. It needs no goroutine or timer of its own, so a process
 // can make several hundred thousand a second. It neither adds tokens to reads nor remembers them.
@@ -140,7 +138,7 @@ func (c *Client) Send(spec Call) {
 		timeout = min(timeout, time.Duration(spec.Request.TimeoutMs)*time.Millisecond)
 	}
 	name := cmp.Or(c.pin, spec.Prefer, knownOnlyIn(request), c.config.Local)
-	k := spareCalls.Get().(*call)
+	k := newCall()
 	k.cluster, k.region = c.cluster, c.region(cmp.Or(spec.via, name))
 	k.done, k.gone, k.lapsed = spec.Done, spec.Gone, spec.Lapsed
 	k.token, k.labels = spec.Token, labels{id: spec.RequestID, traceparent: spec.Traceparent}
@@ -366,11 +364,6 @@ func (k *call) answered(response *pb.Response) {
 // refused may be known to a timer or a waiting room, and so may a write, or one whose answer is unconfirmed.
 func (k *call) endsWith(response *pb.Response) bool {
 	return response.GetError() == nil && !response.Unconfirmed && !k.traits.writes && k.attempts == 1 && k.earlier == nil
-}
-
-func (k *call) recycle() {
-	*k = call{}
-	spareCalls.Put(k)
 }
 
 func (k *call) fail(refusal *pb.Error) { k.end(k.failure(refusal)) }

@@ -168,6 +168,8 @@ func (n *node) takeAnswered(nodeClock int64, responses [][]byte) []*call {
 func (n *node) deliver(calls []*call, responses [][]byte, now time.Duration) {
 	var lent record
 	var judged, served bool
+	var spent spentCalls
+	defer spent.recycle()
 	for i, k := range calls {
 		if k == nil {
 			continue
@@ -195,7 +197,7 @@ func (n *node) deliver(calls []*call, responses [][]byte, now time.Duration) {
 		ends := k.endsWith(response)
 		k.answered(response)
 		if ends {
-			k.recycle()
+			spent.add(k)
 		}
 	}
 	if served {

@@ -78,6 +78,7 @@ type pacer struct {
 	thinking []*conditional
 	// swamped says that mostUnanswered were under way when it last looked.
 	swamped bool
+	spares  spareReads
 }
 
 func (p *pacer) pace(ctx context.Context, rate float64) {

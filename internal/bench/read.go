@@ -3,11 +3,13 @@ package bench
 import (
 	"cmp"
 	"strings"
-	"sync"
+	"sync/atomic"
+	"unsafe"
 
 	"tidewell.dev/homeport/client"
 	"tidewell.dev/homeport/internal/bench/oracle"
 	"tidewell.dev/homeport/internal/bench/results"
+	"tidewell.dev/homeport/internal/system/cpucache"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
@@ -26,27 +28,45 @@ type plainRead struct {
 	read
 	get  wholeGet
 	done func(client.Result)
+
+	spares *spareReads // its pacer's
+	next   *plainRead  // in those
 }
 
-var spareReads sync.Pool
+// spareReads are one pacer's. A sync.Pool would search every processor's share for each, since they end elsewhere.
+type spareReads struct {
+	ready *plainRead // only the pacer uses these
+	_     [cpucache.LineBytes]byte
+	ended atomic.Pointer[plainRead]
+}
 
-func newPlainRead(op operation) *plainRead {
-	rd, spare := spareReads.Get().(*plainRead)
-	if !spare {
-		rd = new(plainRead)
+func (s *spareReads) take(op operation) *plainRead {
+	if s.ready == nil {
+		s.ready = s.ended.Swap(nil)
+	}
+	rd := s.ready
+	if rd == nil {
+		rd = &plainRead{spares: s}
 		rd.done = rd.end
 	}
+	s.ready = rd.next
+	cpucache.Want(s.ready, int(unsafe.Sizeof(plainRead{})))
 	rd.read = read{operation: op}
 	return rd
 }
 
 func (rd *plainRead) end(result client.Result) {
 	rd.answered(result)
-	spareReads.Put(rd)
+	for ended := &rd.spares.ended; ; {
+		rd.next = ended.Load()
+		if ended.CompareAndSwap(rd.next, rd) {
+			return
+		}
+	}
 }
 
 func (p *pacer) startRead(op operation, k kind) {
-	rd, t := newPlainRead(op), op.tenant
+	rd, t := p.spares.take(op), op.tenant
 	rd.key = p.drawKey(t)
 	if k == getWithToken {
 		t.mu.Lock()
