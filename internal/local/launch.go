@@ -32,11 +32,16 @@ const AllWereDownVariable = "HOMEPORT_LOCAL_ALL_WERE_DOWN"
 var machineThreads = runtime.GOMAXPROCS(0)
 
 // launchMembers launches those that are not running. They run on the cores that the cluster was started on, which are
-// the link's, whoever launches them.
+// the link's, whoever launches them. A launcher that is confined to some of those, as by taskset, gives them only its own.
 func (c *Cluster) launchMembers(s *state, members []member) error {
 	own, err := cores.Of(c.lastPID(linkName))
 	if err != nil {
 		return fmt.Errorf("%w: %w", c.errDown(), err)
+	}
+	const thisThread = 0
+	outside := func(core int) bool { return !slices.Contains(own, core) }
+	if launchers, err := cores.Of(thisThread); err == nil && !slices.ContainsFunc(launchers, outside) {
+		own = launchers
 	}
 	// A node takes threads as its load grows, if it may have three. This keeps one from crowding out the others.
 	most := min(len(own), machineThreads)

@@ -26,7 +26,7 @@ No format changes. The request to hurry is an empty batch, which the previous re
 ## What it gained
 
 `8e5ca28c` and `38f98296` ran in turn, three times, on a quiet machine with one disk. Each node had two cores, and the load was a cell's share of the peak:
-`benchmarks/cell/run -cores "0-1 2-3 4-5 6-7 8-9 10-11" -shards 12 -scale 0.25 -records 100000 -tenants 10000 -seconds 8 peak`. With 12 shards none rests, so this is the gain of this page's design alone.
+`benchmarks/cell/run -cores "0-1 2-3 4-5 6-7 8-9 10-11" -shards 12 -scale 0.25 -records 100000 -tenants 10000 -seconds 8 peak`. (It later turned out that `-cores` then limited only the threads.) With 12 shards none rests, so this is the gain of this page's design alone.
 
 | | Before | After |
 |---|---|---|

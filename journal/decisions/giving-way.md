@@ -22,8 +22,9 @@ With one thread the slowest 1% of writes spent 9.4 ms in a sync that the disk do
 ## What each gained
 
 One cluster on a 32-core machine took settings in turn, for 2 s each, twice round (`57f6c35e`, in the history only). Commas part the turns or the runs.
+The first table's nodes were meant to have two cores each, but since `7419cfc2` the benchmark's `-cores` had only limited their threads. We found that afterwards, and mended it.
 
-| A cell's share of the peak, on two cores a node | Write p50, ms | Write p99 | Server cores |
+| A cell's share of the peak, with a limit of two threads a node | Write p50, ms | Write p99 | Server cores |
 |---|---|---|---|
 | As it was | 2.9, 2.7 | 5.6, 5.5, 5.5, 4.9 | 4.69, 4.57 |
 | Giving way, with the threads as they were | 3.0 | 5.6, 5.8 | 4.89 |

@@ -7,7 +7,7 @@
 **How it was measured.** A leader now adds up its writes' stages by how long each write took in all, and `benchmarks/cell` prints them. The figures are from `99a1affb`, which is in the history only.
 It has [giving way](../decisions/giving-way.md), and switches that one cluster took in turn, for 2 s each, twice round. The machine had 32 virtual cores and one disk, and 800,000 records. In one run of three its host withheld much time; that run is left out.
 
-| Mean ms | The whole peak: the middle fifth | The slowest 1% | A cell's share, on two cores a node: the middle fifth | The slowest 1% |
+| Mean ms | The whole peak: the middle fifth | The slowest 1% | A cell's share, with up to two threads a node: the middle fifth | The slowest 1% |
 |---|--:|--:|--:|--:|
 | Compressing, and waiting for the loop | 0.57 | 0.92 | 0.08 | 0.19 |
 | Admission | 0.03 | 0.05 | 0.01 | 0.01 |
