@@ -23,7 +23,7 @@ func (t *restoration) passNumbers(ctx context.Context) error {
 	if inPlace {
 		return nil
 	}
-	ahead, err := t.calendarsDiffer()
+	ahead, err := t.compareCalendars(ctx)
 	if err != nil {
 		return fmt.Errorf("its sequences go on by the date, and the cluster's is not known: %w", err)
 	}
@@ -45,10 +45,21 @@ func (t *restoration) passNumbers(ctx context.Context) error {
 	return nil
 }
 
-// compareCalendars returns how far a node's is ahead of this machine's.
-func (c Cluster) compareCalendars(ctx context.Context) (time.Duration, error) {
-	page, err := c.Client.Changes(ctx, &pb.ChangesRequest{FromNow: true})
-	return time.Until(time.UnixMilli(page.GetUnixMs())), err
+// compareCalendars returns how far a node's is ahead of this machine's. It asks only the tenant's own shard.
+func (t *restoration) compareCalendars(ctx context.Context) (time.Duration, error) {
+	if ahead := t.nodeAhead.Load(); ahead != nil {
+		return *ahead, nil
+	}
+	page, err := t.Client.Changes(ctx, &pb.ChangesRequest{Tenant: &t.tenant.Name, FromNow: true})
+	switch {
+	case errors.Is(err, client.ErrConflict): // The upgrade is not finished, so no number will be given.
+		return 0, nil
+	case err != nil:
+		return 0, err
+	}
+	ahead := time.Until(time.UnixMilli(page.UnixMs))
+	t.nodeAhead.Store(&ahead)
+	return ahead, nil
 }
 
 // restoresAbove returns the number that a restored tenant is to pass. It takes the backup's Highest and the tenant's, the

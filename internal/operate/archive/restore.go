@@ -8,6 +8,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -26,7 +27,6 @@ const mostFailures = 100
 // A tenant that the plan saw is never created again.
 func (c Cluster) Restore(ctx context.Context, b *Backup, plan *Plan) (Totals, error) {
 	r := &restorer{writer: c.newWriter(), backup: b, plan: plan, compared: newWindow(heldBytes)}
-	r.calendarsDiffer = sync.OnceValues(func() (time.Duration, error) { return c.compareCalendars(ctx) })
 	err := r.makeRoom(ctx)
 	if err == nil {
 		err = r.pass(ctx, plan.Targets)
@@ -50,8 +50,8 @@ type restorer struct {
 	compared window
 	// onlyFreeing has a pass make no change that takes room.
 	onlyFreeing bool
-	// calendarsDiffer is compareCalendars, which is asked once.
-	calendarsDiffer func() (time.Duration, error)
+	// nodeAhead is how far a node's calendar is ahead of this machine's, once one has been asked.
+	nodeAhead atomic.Pointer[time.Duration]
 
 	mu       sync.Mutex
 	failures []error
@@ -76,7 +76,6 @@ func (r *restorer) makeRoom(ctx context.Context) error {
 	}
 	// A tenant that fails here is tried again in the full pass, which has the last word.
 	freeing := &restorer{writer: r.writer, backup: r.backup, plan: r.plan, compared: r.compared, onlyFreeing: true}
-	freeing.calendarsDiffer = r.calendarsDiffer
 	return freeing.pass(ctx, tight)
 }
 
