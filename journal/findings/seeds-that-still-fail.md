@@ -31,3 +31,12 @@ Each had since taken another course. The first two pass at `b17f8949` once the f
 | 1008000002 | `92c56d7e` | Lag is understated, and 74 acknowledged writes are in no log or ledger | West had abandoned its log, East took over on a false word, and the operator kept East's side. All 78 records that West alone had were set aside. The rest had been overwritten, their tokens say `lost`, and a loss is listed, as [the promises](../../docs/reference/promises.md) say. The checker does not allow for that here, and we left it so |
 
 Seeds 142000000237 and 142000000293 failed shortly after `2f4cc2a6`, on a tree that was not recorded. Both pass at that commit, so they could not be traced.
+
+## Fresh seeds after that
+
+| Seed | At | Complaint |
+|---|---|---|
+| 140008500015 | `c5747baa` | The checker took an expiry for the replay of a discarded delete of the same record. It no longer does |
+| 2146400022 | `2ebdd7d0` | After four overlapping sets of copies at new addresses, one node of West hears no other, and the regions do not settle. It looks like bug 1803, but was not traced |
+
+Two more did not settle on a tree shortly after `aa48970d`. In 2001100028 a copy waits for its directory, much as in 2146400022. In 10020007100015, after many false words, East waits for `homeport recover` and says so, where the simulator expected it to need no operator. Neither was traced further.

@@ -129,7 +129,8 @@ func (t *tenant) checkDiscard(w *write) {
 		}
 	}
 	for _, other := range t.writes {
-		if sent == 1 && contentOf(other.ops) == content && other.item.GetState() != pb.StrandedState_STRANDED_STATE_DISCARDED {
+		replays := sent == 1 && !other.expired && contentOf(other.ops) == content
+		if replays && other.item.GetState() != pb.StrandedState_STRANDED_STATE_DISCARDED {
 			t.violate(ruleResolution, "a write was discarded, and a replay of it was not", w.item, other)
 		}
 	}

@@ -133,8 +133,15 @@ func followerThatNeedsASnapshot(t *testing.T, documentBytes int) (*Cluster, *Nod
 }
 
 // The snapshot fitted when it was offered. While it is on its way, the follower accepts another shard's writes.
+// Whether the rest of it would overdraw the disk depends on when checkpoints fall, so there are two sizes.
 func TestASnapshotOnItsWayLeavesTheRoomOfWritesThatCameSince(t *testing.T) {
-	const documentBytes, freeBytes = 100_000, 4_000_000
+	for _, freeBytes := range []int64{3_000_000, 4_000_000} {
+		t.Run(fmt.Sprint(freeBytes), func(t *testing.T) { writeBesideASnapshot(t, freeBytes) })
+	}
+}
+
+func writeBesideASnapshot(t *testing.T, freeBytes int64) {
+	const documentBytes = 100_000
 	c, follower, other := followerThatNeedsASnapshot(t, documentBytes)
 	usual, isChunk, slow := c.Delay, false, true
 	capacity := &diskBound{bytes: BytesUnder(follower, c.Config.Dir) + freeBytes, total: 8 << 20}
