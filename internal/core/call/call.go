@@ -38,8 +38,6 @@ type Line[Q, A any, PQ Message[Q], PA Message[A]] struct {
 	queues    map[machine.Peer]*queue
 	usage     *quota.Usage // of the windows, once there is one
 	large     *Line[Q, A, PQ, PA]
-	// Patient has calls across the link wait longer as the machine has less to spare.
-	Patient bool
 }
 
 type pending[A any] struct {
@@ -137,14 +135,10 @@ func (l *Line[Q, A, PQ, PA]) queue(to machine.Peer) *queue {
 
 // gap shrinks within a region while cores are to spare. A write that a follower passes to its leader waits for it twice.
 func (l *Line[Q, A, PQ, PA]) gap(to machine.Peer) time.Duration {
-	switch {
-	case to.Site == l.m.Self().Site:
-		return min(nearGap, machine.Gap(nearGap, 1, l.m.Spare()))
-	case l.Patient:
-		return max(farGap, machine.Gap(farGap, 1, l.m.Spare()))
-	default:
+	if to.Site != l.m.Self().Site {
 		return farGap
 	}
+	return min(nearGap, machine.Gap(nearGap, 1, l.m.Spare()))
 }
 
 // room returns the packet that a part should join.

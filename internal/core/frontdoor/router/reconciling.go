@@ -1,7 +1,6 @@
 package router
 
 import (
-	"tidewell.dev/homeport/internal/core/raft/admission"
 	"tidewell.dev/homeport/internal/core/shard"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 	pb "tidewell.dev/homeport/proto/homeportv1"
@@ -17,14 +16,13 @@ const (
 // admitReplayStep proposes a step of a bulk replay when there is capacity to spare, so that it yields to clients.
 func (w *writer) admitReplayStep(j *job, s *shard.Shard) {
 	turns := w.admission.Spare
-	// Only the shard that would finish last needs steps so long. Shorter ones keep clients waiting less.
-	await, parts := turns.Await, admission.Cost(2)
+	await := turns.Await
 	if w.local.hasMostOpen(s) {
-		await, parts = turns.AwaitAhead, 1
+		await = turns.AwaitAhead
 	}
 	await(func() {
 		if !j.answered() && w.mayReplay(j, s) {
-			cost := min(turns.Room()/parts, replayCost*mostStepItems)
+			cost := min(turns.Room(), replayCost*mostStepItems)
 			j.stepItems = uint32(cost / replayCost)
 			turns.Begin(cost)
 			w.propose(j, s, func(r shard.Result) { turns.End(cost, r.Took) })
@@ -57,13 +55,10 @@ func (w *writer) mayReplay(j *job, s *shard.Shard) bool {
 	return false
 }
 
-// replayStep spares a run the wait for the other region while that keeps up, since the run would stand still meanwhile.
 func (w *writer) replayStep(j *job) *shardpb.Command {
-	step := j.GetRequest().GetReplayStep()
-	if step.AwaitDelivery && w.mirror.KeptUpSinceAsked(j.Group) {
-		step = step.CloneVT()
-		step.AwaitDelivery = false
+	replay := &shardpb.ReplayClean{
+		Step: j.GetRequest().GetReplayStep(), Actor: j.Actor, Items: j.stepItems,
+		MayAwaitDelivery: w.lease.Standing().LinkUp,
 	}
-	replay := &shardpb.ReplayClean{Step: step, Actor: j.Actor, Items: j.stepItems, MayAwaitDelivery: w.lease.Standing().LinkUp}
 	return &shardpb.Command{Body: &shardpb.Command_ReplayClean{ReplayClean: replay}}
 }

@@ -20,8 +20,6 @@ import (
 const (
 	// remoteTimeout is how long one replica in the other region is given.
 	remoteTimeout = 500 * time.Millisecond
-	// remoteTurn is how long reads go to one follower and not the other, so that they share packets.
-	remoteTurn = 50 * time.Millisecond
 	// remoteAttempts is enough to find the leader among three replicas after a follower has declined.
 	remoteAttempts = 4
 	// mostRemoteWeight bounds what a node has out on the link. It is shared out as memory is, and one credential's three quarters
@@ -50,6 +48,7 @@ type remoteReads struct {
 	// seeking has a key for each group whose floor a read is out for, and the reads that wait for that one.
 	seeking map[uint32][]*job
 	out     *quota.Memory // the weight of the reads that are out
+	turn    int
 }
 
 // remoteWeight returns zero for a request that is about this region, and so is never passed on.
@@ -129,8 +128,8 @@ func (r *remoteReads) askRemote(j *job, why *pb.Response, ended func(*routerpb.A
 	}
 	q.Latest = q.Floor == 0 || j.needsRemoteLeader
 	if !q.Latest && j.remoteHops == 0 && len(replicas) > 1 {
-		turn := int(r.m.Now() / machine.Instant(remoteTurn))
-		j.remoteReplica = 1 + turn%(len(replicas)-1) // the leader has enough to do
+		r.turn++
+		j.remoteReplica = 1 + r.turn%(len(replicas)-1) // the leader has enough to do
 	}
 	to, latest := replicas[j.remoteReplica%len(replicas)], q.Latest
 	if holder := r.remoteHolder(j); holder != nil {

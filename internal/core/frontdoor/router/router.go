@@ -171,7 +171,6 @@ func New(m machine.Machine, shards int, parts Parts) *Router {
 		seeking: map[uint32][]*job{}, out: quota.NewMemory(mostRemoteWeight),
 	}
 	r.remote.line.SendLargeAnswersBy(machine.TopicRemotePage)
-	r.remote.line.Patient = true
 
 	r.status = status.New(m, status.Parts{
 		Router: carrier{r}, Fence: &r.fence, Directory: r.Directory, Lease: r.Lease, Mirror: r.Mirror,

@@ -1,7 +1,5 @@
 package router
 
-import pb "tidewell.dev/homeport/proto/homeportv1"
-
 // entryWork is how many reads a replica could serve for what an entry of either log costs it.
 const entryWork = 3
 
@@ -15,12 +13,6 @@ func (r *Router) Work(shard uint32) (count uint64, usual bool) {
 		return 0, false
 	}
 	state := s.ShardState()
-	usual = state.Readable() && !state.CatchingUp()
-	if usual && s.Status().Leading {
-		// A backlog that does not shrink may be the very sign of a cell that has too much.
-		report := r.Mirror.Report(s)
-		draining := report.CatchUpSeconds > 0 && report.CatchUpSeconds < pb.UnknownLag.Seconds()
-		usual = !report.CatchingUp && !draining
-	}
+	usual = state.Readable() && !state.CatchingUp() && !(s.Status().Leading && r.Mirror.Report(s).CatchingUp)
 	return s.Requests() + entryWork*(state.Outbox.End+state.Inbox.End), usual
 }

@@ -63,7 +63,6 @@ type Control struct {
 	speed      float64       // of applying, in cost a second
 	applying   time.Duration // as of the last review
 	spareCores float64       // the same
-	restraint  float64       // divides the bounds of what can wait (share.go)
 	capacity   float64       // the highest recent throughput, a second
 	finished   Cost          // since the last review
 	contended  bool          // since then, something found a window full or a pace spent
@@ -78,13 +77,13 @@ type Conditions struct {
 	Strained, Cut bool
 	// Applying is the time that the node has spent so far on applying what it proposed.
 	Applying time.Duration
-	// SpareCores is how many the fullest node of the cell has lately left idle. It is negative while reads queue at one.
+	// SpareCores is how many the fullest node of the cell has lately left idle.
 	SpareCores float64
 }
 
 // New returns a node's admission.
 func New(m machine.Machine, conditions func() Conditions) *Control {
-	c := &Control{m: m, conditions: conditions, window: leastWindow, restraint: 1, reviewed: m.Now()}
+	c := &Control{m: m, conditions: conditions, window: leastWindow, reviewed: m.Now()}
 	c.latencyTarget = latencyTarget{usual: unnoticed, otherwise: unnoticed}
 	c.Live, c.Spare = &TurnQueue{control: c}, &TurnQueue{control: c, yields: true}
 	c.writes = writes{control: c, tenants: map[queueName]*tenant{}, waitingBy: map[quota.Account]*arrivals{}, excess: c.pacedQueue()}
@@ -109,7 +108,6 @@ func (c *Control) finish(cost Cost) {
 	conditions := c.conditions()
 	c.speed, c.applying = float64(c.finished)/max(conditions.Applying-c.applying, time.Microsecond).Seconds(), conditions.Applying
 	c.finished, c.reviewed, c.spareCores = 0, now, conditions.SpareCores
-	c.reviewRestraint(conditions.SpareCores < 0 || c.writes.backlog.Stands(now), elapsed)
 
 	factor := c.latencyTarget.review(!c.contended && c.Spare.line.Empty() && c.writes.excess.line.Empty() && c.writes.bulk.line.Empty(), conditions.Cut)
 	c.contended, c.strained = false, conditions.Strained

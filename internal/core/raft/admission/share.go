@@ -1,47 +1,27 @@
 package admission
 
-import (
-	"math"
-	"time"
-)
+import "time"
 
 // While clients write, what can wait is bounded by the processor time that they leave on the fullest node of the cell.
 // That is mostly a follower, since followers serve the reads. It has two bounds, and each is a little that is assured
 // and more for each core that is to spare:
 //
 //   - Its pieces are spaced evenly, at a pace.
-//   - It may have a share under way, which is enough to keep that pace, and all that a stall can pile up.
+//   - It may have a share under way. A client's write never waits behind more than that.
 //
-// So it is a thin stream, of which a client's write meets one piece. Work that can be cut to any size is cut to a part
-// of what a write takes anyway.
-//
-// Its own work makes less spare, so it settles where it takes a little less than it leaves idle. Nothing is compared
-// with a usual latency. But a queue of clients' requests that never empties will end in refusals, so while some node
-// of the cell has one, both bounds shrink, what is assured included.
+// Its own work makes less spare, so it settles where it takes about as much as it leaves idle. Nothing is compared with
+// a usual latency, so nothing that has happened earlier can hold it back.
 const (
-	// It may spend partOfSpare of the cores that are to spare on applying. With the log, the link, checkpoints and
-	// compaction it then takes about all of them, were they to stay spare.
-	partOfSpare = 0.25
-	// unusableCores are idle even on a full machine, between its threads' turns.
-	unusableCores = 0.25
-	// While clients queue the bounds halve at each review, down to one part in hardestRestraint. They then take
-	// restraintHalfLife to double.
-	hardestRestraint  = 8
-	restraintHalfLife = 2 * time.Second
+	// It may spend partOfSpare of the cores that are to spare on applying. With the log, the link and checkpoints it
+	// then takes about all of them, were they to stay spare.
+	partOfSpare = 0.5
 	// mostApplying is in threads. Clients' writes queue behind it for the loop and for their shard, whatever is idle.
 	mostApplying = 0.5
-	// assuredSparePace is in cost a second. It is what a full cell gets, unless its clients queue.
+	// assuredSparePace is in cost a second. It is what a full cell gets, if its rounds are short enough.
 	assuredSparePace = 12_500
-	// To send an entry costs less than half of what it does to receive one.
-	sendsPerApplying = 2
-	// The share is at least what the node applies in shareTime. The least is one batch of the link.
+	// The assured share is what the node applies in shareTime. The least is one batch of the link.
 	shareTime       = 2500 * time.Microsecond
 	leastShare Cost = 64
-	// It keeps the pace for the time of so many of clients' writes. A piece takes as long as one of those, and is then
-	// applied, and the next may wait for a round.
-	roundsInShare = 2
-	// A piece is applied in one part in piecesInRound of the time that a client's write takes.
-	piecesInRound = 2
 	// Beyond unprovenShare, it is no more than the node has lately finished in windowTime. The time that applying takes
 	// may be a small part of what a piece costs, and a node that took on too much would lose its lead.
 	unprovenShare Cost = 512
@@ -62,18 +42,7 @@ const (
 func (c *Control) appliedIn(d time.Duration) Cost { return max(leastShare, Cost(c.speed*d.Seconds())) }
 
 // spareThreads is how many may apply what can wait, beyond what is assured.
-func (c *Control) spareThreads() float64 {
-	return min(partOfSpare*max(0, c.spareCores-unusableCores), mostApplying)
-}
-
-// reviewRestraint ends a period.
-func (c *Control) reviewRestraint(clientsQueue bool, elapsed time.Duration) {
-	if clientsQueue {
-		c.restraint = min(2*c.restraint, hardestRestraint)
-	} else {
-		c.restraint = max(1, c.restraint/math.Exp2(elapsed.Seconds()/restraintHalfLife.Seconds()))
-	}
-}
+func (c *Control) spareThreads() float64 { return min(partOfSpare*c.spareCores, mostApplying) }
 
 // spareSpeed is how much of what can wait one thread applies in a second. It is not the node's average, once it is known.
 // A client's write reads the record that it replaces, perhaps from the disk, and an entry of a backlog reads nothing.
@@ -84,37 +53,22 @@ func (c *Control) spareSpeed() float64 {
 	return c.speed
 }
 
-// sparePace is in cost a second.
-func (c *Control) sparePace() float64 {
-	return (assuredSparePace + c.spareSpeed()*c.spareThreads()) / c.restraint
-}
-
-// SendingPace is how much of a backlog the node may read and send in a second, beyond what its clients write. A region
-// that has just returned has no clients of its own, and would take all that this node could give.
-func (c *Control) SendingPace() float64 {
-	if !c.hasClients() {
-		return math.Inf(1)
-	}
-	return max(assuredSparePace, sendsPerApplying*c.sparePace())
-}
-
-// share grows with the time that a round takes, so that the pace alone sets the rate.
+// share grows with the time that a round takes, but only where cores are to spare. Otherwise a long round is a sign of
+// full machines.
 func (c *Control) share() Cost {
-	share := max(c.sparePace()*roundsInShare*c.round().Seconds(), c.spareSpeed()*shareTime.Seconds()/c.restraint)
-	return min(max(leastShare, Cost(share)), c.mostShare())
+	seconds := max(shareTime.Seconds(), c.spareThreads()*min(c.writes.roundTime.mean, windowTime).Seconds())
+	return min(max(leastShare, Cost(c.spareSpeed()*seconds)), c.mostShare())
 }
-
-// round is the time that a client's write takes, unless that is so long that it must have stalled.
-func (c *Control) round() time.Duration { return min(c.writes.roundTime.mean, windowTime) }
 
 func (c *Control) mostShare() Cost { return max(unprovenShare, c.window) }
 
 // space follows the start of a piece of work, and puts off the next by the time that it is worth. Time that was lost in
 // waiting for a round may be made up.
 func (l *TurnQueue) space(cost Cost) {
-	if c := l.control; c.hasClients() {
+	if c := l.control; c.clientsWrite() {
+		pace := assuredSparePace + c.spareSpeed()*c.spareThreads()
 		due := max(l.notBefore, l.began.Add(-max(c.writes.roundTime.mean, shareTime)))
-		l.notBefore = due.Add(min(time.Duration(float64(cost)/c.sparePace()*float64(time.Second)), longestRest))
+		l.notBefore = due.Add(min(time.Duration(float64(cost)/pace*float64(time.Second)), longestRest))
 	}
 }
 
@@ -138,7 +92,7 @@ func (l *TurnQueue) window() Cost {
 		return max(c.window, c.writes.assuredWindow())
 	case !l.yields:
 		return c.window
-	case c.hasClients():
+	case c.clientsWrite():
 		return c.share()
 	case c.remoteClientsWrite():
 		return min(remoteShares*c.share(), c.mostShare())
@@ -151,20 +105,13 @@ func (l *TurnQueue) window() Cost {
 // a core would otherwise be idle and no client writes here.
 func (l *TurnQueue) hasRoom() bool {
 	c := l.control
-	return l.flying < l.window() || l.yields && l.pieces == 1 && c.spareCores >= spareForASecond && !c.hasClients()
+	return l.flying < l.window() || l.yields && l.pieces == 1 && c.spareCores >= spareForASecond && !c.clientsWrite()
 }
 
 // Room is how much a turn should begin, if its work can be cut to any size.
-func (l *TurnQueue) Room() Cost {
-	room := l.window() - l.flying
-	if c := l.control; c.hasClients() {
-		room = min(room, Cost(c.spareSpeed()*c.round().Seconds()/piecesInRound))
-	}
-	return max(room, leastShare)
-}
+func (l *TurnQueue) Room() Cost { return max(l.window()-l.flying, leastShare) }
 
-// hasClients reports whether some write here, or have lately had to queue.
-func (c *Control) hasClients() bool { return c.m.Now().Sub(c.wrote) < period || c.restraint > 1 }
+func (c *Control) clientsWrite() bool { return c.m.Now().Sub(c.wrote) < period }
 
 func (c *Control) remoteClientsWrite() bool {
 	return c.Live.began != 0 && c.m.Now().Sub(c.Live.began) < remoteQuiet

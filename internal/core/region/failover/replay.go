@@ -19,9 +19,8 @@ import (
 // The runs are saved a few times a second, and a later leader repeats the steps since. A takeover may strand replays
 // and so open their items again, behind a run. That run then begins anew.
 
-// deliverEvery is how often a run has its shard check that the other region has the replays up to the last check, and
-// wait if not. So they add at most twice that to the lag.
-const deliverEvery = 200 * time.Millisecond
+// deliverEvery is how often a run waits until the other region has its replays. So they add at most that to the lag.
+const deliverEvery = 400 * time.Millisecond
 
 // replaying is a leader's memory of a replay. The next leader does without it.
 type replaying struct {

@@ -61,15 +61,6 @@ type CommandContext struct {
 	dry             bool   // the replay of a write stops short of making anything
 }
 
-// giveWay comes before each item of a long command. A follower and a rehearsal let the node's clients go first.
-func (c *Change) giveWay() {
-	if c.Trial != nil {
-		c.Trial.Stints.GiveWayIfDue(c.Shard.M)
-	} else {
-		c.Shard.Group.GiveWay()
-	}
-}
-
 // beginEntry forgets the entry before, which another replica may have applied in another batch.
 func (c *Change) beginEntry() {
 	c.CommandContext = CommandContext{}

@@ -57,7 +57,6 @@ func (w *inboxWriter) receive(c *Change, b *shardpb.Batch) Result {
 	}
 	prefetched := false
 	for i, raw := range b.Entries {
-		c.giveWay()
 		c.lookAheadInBatch(b.Entries, i)
 		c.mustExtendInbox(b.First + uint64(i))
 		letGo()

@@ -59,7 +59,6 @@ func (rs *resolver) ReplayClean(c *Change, r *shardpb.ReplayClean) *pb.ReplayedS
 		if i%ItemsPrefetched == 0 {
 			c.prefetchRecordsOf(names[i:min(i+ItemsPrefetched, len(names))])
 		}
-		c.giveWay()
 		c.LedgerMemo.NextItem()
 		item := &shardpb.Item{}
 		if !c.Load(c.Item(name), item) || c.Err != nil || c.beingDeleted(TenantOfItem(name)) || c.isDoomed(item) {

@@ -18,7 +18,6 @@ type Rehearsal struct {
 
 // OpenItem returns nil unless the ledger has the item, and it awaits a decision.
 func (h *Rehearsal) OpenItem(name []byte) *shardpb.Item {
-	h.giveWay()
 	h.LedgerMemo.NextItem()
 	item := &shardpb.Item{}
 	if !h.Load(h.Item(name), item) || h.Err != nil || item.State != ledger.Open || h.isDoomed(item) {

@@ -33,7 +33,6 @@ func (rc *recovery) undoStep(c *Change, step *shardpb.Step) {
 	stranding, offset := a.Outbox.NextToUndo()
 	room := RoomOf(step)
 	for ; stranding != nil && !room.Full(); stranding, offset = a.Outbox.NextToUndo() {
-		c.giveWay()
 		e, kept, size := outbox.take(stranding, offset)
 		if c.Err != nil {
 			return

@@ -38,17 +38,6 @@ func (mr *Mirror) AwaitDelivery(
 	}
 }
 
-// KeptUpSinceAsked reports whether the other region has all that a shard had written when this was last asked.
-func (mr *Mirror) KeptUpSinceAsked(id uint32) bool {
-	s := mr.stream(id)
-	if s == nil {
-		return false
-	}
-	keptUp := s.askedAtEnd != 0 && s.askedAtEnd <= s.delivered
-	s.askedAtEnd = s.shard.ShardState().Outbox.End
-	return keptUp
-}
-
 func (s *stream) satisfies(w waiter) bool {
 	switch {
 	case w.since != 0 && (!s.flowing() || s.roundTrip.began < w.since):

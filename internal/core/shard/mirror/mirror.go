@@ -110,7 +110,6 @@ type Mirror struct {
 	draining       bool // it waits for a turn of spare capacity
 	steppingLeast  bool // the shard with least to undo has a step under way
 	backlogs       backlogs
-	sendingPace    sendingPace
 	account        account
 	// failedUntil has the shards that have lately stalled while this node led them.
 	failedUntil map[pairing]machine.Instant

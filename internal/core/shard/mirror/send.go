@@ -15,8 +15,7 @@ const (
 	// tailBytes bounds what a stream keeps in memory to send.
 	tailBytes = 2 << 20
 	// At least fetchBytes of a backlog are read at a time. Its window starts there, or a heal would have every
-	// stream read a whole one at once. More is read as more is delivered, and as the window grows: each read waits for the
-	// disk and for a turn of the loop, and small ones would never fill the window, which then could not grow.
+	// stream read a whole one at once. More is read as more is delivered, since each read waits for a turn of the loop.
 	fetchBytes, mostFetchBytes = 4 * batchBytes, 32 * batchBytes
 	fetchesPerWindow           = 8
 	// shortBacklog is the entries that a change of leader may leave. They are sent and taken like new ones.
@@ -42,14 +41,10 @@ type sender struct {
 	tailSize int
 	fetching bool
 	fetched  []*shardpb.Batch
-	// bytesPerCost is that of the last entries that were fetched, or zero.
-	bytesPerCost int
 	// wanted is the size of a large batch that waits for room, and allotted is what is reserved for one that is being fetched. See largebatches.go.
 	wanted, allotted int
 	waiters          []waiter
 	counted          counted
-	// askedAtEnd is the end of the outbox at the last KeptUpSinceAsked, or zero.
-	askedAtEnd uint64
 }
 
 type flight struct {
@@ -238,24 +233,15 @@ func (s *stream) fetch() {
 		return
 	}
 	s.fetching = true
-	bytes := min(max(s.link.bytes(s.m.Now())/fetchesPerWindow, s.backlogWindow, fetchBytes), mostFetchBytes)
-	if wait := s.awaitSendingPace(bytes); wait > 0 {
-		s.m.After(wait, func() { s.fetchNow(bytes) })
-	} else {
-		s.fetchNow(bytes)
-	}
-}
-
-func (s *stream) fetchNow(bytes int) {
 	var batch *shardpb.Batch
 	attempt, first := s.attempt, s.next
+	bytes := min(max(s.link.bytes(s.m.Now())/fetchesPerWindow, fetchBytes), mostFetchBytes)
 	s.mirror.readers.read(func() { batch = s.shard.ReadBatch(first, bytes) }, func() {
 		usable := batch != nil && s.flowing()
 		send := usable && attempt == s.attempt && first == s.next && s.hasTurnFor(largeBytes(batch.Entries))
 		if s.fetching, s.allotted = false, 0; !usable {
 			return
 		}
-		s.noteFetched(batch)
 		if send {
 			for s.next-first < uint64(len(batch.Entries)) {
 				s.fetched = append(s.fetched, s.launch(batch.Entries[s.next-first:], batch.StrandedBy))
