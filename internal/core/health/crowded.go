@@ -12,7 +12,9 @@ const (
 	// A host is crowded if it withholds this share of the time, and this many times what a peer's host does.
 	crowdedShare  = 0.2
 	crowdedFactor = 2.5
-	// The verdict outlasts its evidence by this much, since a crowd thins for moments.
+	// A crowd thins for moments, and leadership gains nothing by coming back. So the verdict stands while this part of
+	// the evidence does, and for crowdLasts more.
+	lingering  = 0.5
 	crowdLasts = 20 * time.Second
 )
 
@@ -28,9 +30,13 @@ func (c *crowding) crowded() bool { return c.left > 0 }
 func (c *crowding) review(elapsed time.Duration, s Situation, slow *slowness) {
 	c.withheld = s.Withheld
 	c.left = max(c.left-elapsed, 0)
+	evidence := s.Withheld
+	if c.crowded() {
+		evidence /= lingering
+	}
 	// A peer that reports no waits says nothing of its host.
-	worse := s.Withheld >= crowdedShare && slices.ContainsFunc(s.Peers, func(p Peer) bool {
-		return p.Waits != (Waits{}) && s.Withheld > crowdedFactor*p.Withheld
+	worse := evidence >= crowdedShare && slices.ContainsFunc(s.Peers, func(p Peer) bool {
+		return p.Waits != (Waits{}) && evidence > crowdedFactor*p.Withheld
 	})
 	// A host that caps each guest withholds most from whichever leads.
 	if !worse || slow.excuse() {

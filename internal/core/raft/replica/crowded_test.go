@@ -62,6 +62,15 @@ func TestACrowdedMomentMovesNoLeader(t *testing.T) {
 	}
 }
 
+func TestLeadershipStaysAwayFromAHostThatIsOnlyLessCrowded(t *testing.T) {
+	c := onHosts(t, map[string]float64{"a": 0.4})
+	elections := c.keepBusy(10 * time.Second)
+	c.node("a").m.Stolen = 0.15
+	if elections += c.keepBusy(30 * time.Second); elections != crowdedGroups {
+		t.Errorf("%d groups were handed over %d times", crowdedGroups, elections)
+	}
+}
+
 func TestTimeThatIsWithheldFromWhoeverLeadsMovesLeadershipOnce(t *testing.T) {
 	c := onHosts(t, nil)
 	var elections uint64
