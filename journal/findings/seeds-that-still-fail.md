@@ -40,3 +40,8 @@ Seeds 142000000237 and 142000000293 failed shortly after `2f4cc2a6`, on a tree t
 | 2146400022 | `2ebdd7d0` | After four overlapping sets of copies at new addresses, one node of West hears no other, and the regions do not settle. It looks like bug 1803, but was not traced |
 
 Two more did not settle on a tree shortly after `aa48970d`. In 2001100028 a copy waits for its directory, much as in 2146400022. In 10020007100015, after many false words, East waits for `homeport recover` and says so, where the simulator expected it to need no operator. Neither was traced further.
+
+## Not traced
+
+Seed 184192 fails at `ff4d1493`, alone of the 200 from 184000. It has two sites, lost disks and false words. East goes on from old disks, and stays fenced with `predecessor_may_run`,
+where the checker expects it to settle with no operator. The run ends there, so its answers were not checked to the end.
