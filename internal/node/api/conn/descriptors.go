@@ -2,6 +2,7 @@ package conn
 
 import (
 	"math"
+	"syscall"
 
 	"golang.org/x/sys/unix"
 
@@ -45,3 +46,18 @@ func newPool(kind gate.Kind, bytes, connections int) Pool {
 
 // used is how much of its limit the pool has taken: by memory or by connections, whichever is more.
 func (p *Pool) used() int64 { return max(p.held.Load(), p.count.Load()*p.slotBytes) }
+
+// growFileTable makes room for the descriptors of many connections. Linux doubles a process's table as it fills, and each
+// time holds up every accept for some tens of milliseconds. That would be just when a pool grows because answers are slow.
+func growFileTable(socket syscall.RawConn) {
+	const mostRoom = 1 << 14 // which takes 128 KiB
+	if socket == nil {
+		return
+	}
+	files, _ := callersFiles()
+	_ = socket.Control(func(fd uintptr) { // If anything fails, the table grows later.
+		if last, err := unix.FcntlInt(fd, unix.F_DUPFD_CLOEXEC, min(files, mostRoom-1)); err == nil {
+			_ = unix.Close(last)
+		}
+	})
+}

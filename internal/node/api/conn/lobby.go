@@ -71,6 +71,7 @@ type listener struct {
 func (t *Table) Listen(inner net.Listener) net.Listener {
 	l := &listener{Listener: inner, admitted: make(chan net.Conn), failed: make(chan error), closed: make(chan struct{})}
 	l.close = sync.OnceFunc(func() { close(l.closed) })
+	growFileTable(socketOf(inner))
 	go func() {
 		for !isClosed(l.closed) {
 			if accepted, err := inner.Accept(); err == nil {
