@@ -134,6 +134,8 @@ sketch that we began from, and *the peak* is [benchmarks/workloads/peak.json](..
 ### Interfaces
 
 - [HTTP without re-encoding](decisions/http-without-re-encoding.md): one path for HTTP and gRPC, and documents byte for byte
+- [Passes over many connections](decisions/passes-over-many-connections.md): three times the plain gets, and what still stands in a gateway's way
+- [Spans from a timeline](decisions/spans-from-a-timeline.md): tracing with a core that has no calendar
 - [One turn for a get over HTTP](decisions/one-turn-for-a-get.md): nearly three times the gets, with the same slots and the same order
 - [Gaps follow the machine](decisions/gaps-follow-the-machine.md): where a small machine's two cores go, and half the packets (*partly superseded*)
 - [One rule for gaps](decisions/one-rule-for-gaps.md): gaps and rounds from the cores that are to spare, for 1, 8 and 200 clients

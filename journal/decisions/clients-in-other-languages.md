@@ -70,6 +70,7 @@ which also carried the cluster. They need repeating on a quiet one, so the manua
 | A page of 100 orders | 1.19 to **1.22** | 1.13 to 1.16 | 1.11 to 1.14 |
 
 Python misses on large answers that are full of fractions, where each costs a call of the hook. That get was 1.56 in the first version.
+It now scans an answer's bytes once, and uses the hook only if some number is long or has an exponent. In two runs that get then took 1.07 to 1.10, and the page 1.12 to 1.16.
 
 ## Can the scenarios fail?
 

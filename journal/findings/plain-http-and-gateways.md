@@ -2,6 +2,8 @@
 
 2027-01-10
 
+> The design that this proposes was built: [Passes over many connections](../decisions/passes-over-many-connections.md).
+
 **Both targets are missed.** Puts were to be 1.5 times as fast as `af4c072f`'s, and are 0.9 to 1.4 times. A gateway's core was to serve twice as many requests, and serves no more.
 
 `e87b280e` and `af4c072f` ran in turn, three times, with `lab/beside` of `5c42d0a1`. Six nodes shared eight cores, a gateway had two, and wrk six. Each figure is 3 s, with TLS, and wrk checks only an answer's status.

@@ -22,6 +22,7 @@ import (
 // A poller never waits for a caller, and has no timeouts. It takes only a request that is plain, fits in the connection's
 // buffer and has nothing behind it, and it consumes no byte of that until it has the answer. In any other case the
 // connection goes back to its own goroutine, which begins with the same bytes.
+// See journal/decisions/passes-over-many-connections.md.
 
 // Passes serves the requests of one poller. Its methods are called on that poller's goroutine.
 type Passes interface {
