@@ -763,6 +763,7 @@ what that cost, which test shows it and who found it.
 - [1801. A replay gave a lost order's number](bugs/1801-a-replay-gave-a-lost-orders-number.md)
 - [1802. A copied node answered its peers at a former address](bugs/1802-a-copied-node-answered-a-former-address.md)
 - [1803. A moved node with stale settings is not called](bugs/1803-a-moved-node-with-stale-settings-is-not-called.md)
+- [1804. A value that was overwritten beside a drop stayed live](bugs/1804-a-value-beside-a-drop-stayed-live.md)
 - [1560. Lag left out what former machines wrote](bugs/1560-lag-left-out-what-former-machines-wrote.md)
 - [1561. Every start raised `link_down`](bugs/1561-every-start-raised-link-down.md)
 - [1562. A stall just after the founding needs `recover`](bugs/1562-a-stall-just-after-the-founding-needs-recover.md)

@@ -27,6 +27,8 @@ var eventMutants = []mutant{
 		"space.Room.Writes < 2*space.Kept", "space.Full", feedStory("TestLongLogsGiveTheirRoomUpBeforeAnyWriteIsRefused")),
 	oneEdit("retention: let a purge wait for long logs", "shard/apply/purge_logs.go",
 		"return limits.BriefRetention", "return 100 * limits.BriefRetention", feedStory("TestByDefaultAConsumerMayPauseForLongButAPurgeDoesNotWait")),
+	oneEdit("segments: release no value that a drop has merged into a base", "storage/segments/save.go", "!p.locates && !drops", "!p.locates",
+		catcher{"internal/core/storage/segments", "TestAValueThatIsOverwrittenBesideADropIsReleased"}),
 	oneEdit("purge: leave a deleted tenant's writes in the logs", "shard/apply/purge_logs.go",
 		"} else if changed {", "} else if !changed {", neighboursFeed),
 	oneEdit("purge: blank the writes of the name's next tenant", "shard/apply/purge_logs.go",

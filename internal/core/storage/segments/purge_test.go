@@ -81,3 +81,24 @@ func TestALostValueKeepsNothingDeletedOnTheDisk(t *testing.T) {
 		})
 	}
 }
+
+// Bug 1804. The page's base has only inline values. A drop merges its delta into that, with a value that lies elsewhere.
+func TestAValueThatIsOverwrittenBesideADropIsReleased(t *testing.T) {
+	disk := memfs.New()
+	s := newSubject(t, 1, disk)
+	pairs := map[string][]byte{}
+	for n := range 20 {
+		pairs[fmt.Sprint("kesra", n)] = s.value(8)
+	}
+	s.save(Edit{Pairs: pairs})
+	s.save(Edit{Pairs: map[string][]byte{"kesrb": bytes.Repeat([]byte("secret"), 100)}})
+	s.save(Edit{
+		Pairs:   map[string][]byte{"kesrb": s.value(8)},
+		Dropped: []engine.Range{{Start: []byte("kesra0"), End: []byte("kesra1")}},
+	})
+	s.space.Purge()
+	s.compact()
+	if purged, err := s.space.Purged(); s.diskHolds(disk, "secret") || !purged {
+		t.Fatalf("its segment stays: %v", err)
+	}
+}

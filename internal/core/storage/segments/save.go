@@ -142,7 +142,7 @@ func (c *checkpoint) revise(index int) {
 	// A deletion is shorter than the entry that it hides, so a page that has lost all its keys would never reach the
 	// rule above. It would count as live for ever, and every list would have to go through it.
 	located := base
-	if !p.locates {
+	if !p.locates && !drops { // After a drop the base has the delta's values too.
 		located = nil
 	}
 	if delta = c.amend(located, delta, changes); rewrites || deletes && 2*delta.deletions() > (base.runs()-1)*runLength {
