@@ -88,6 +88,7 @@ sketch that we began from, and *the peak* is [benchmarks/workloads/peak.json](..
 - [A standby, and applying in lumps](decisions/a-standby-and-lumps.md): one follower for a commit, a hedge, and why a saturated write's cost is no longer in rounds
 - [Giving way, and one thread](decisions/giving-way.md): why one thread had the worse tail, rounds that wait for a sync, and Go's monitor
 - [Shards that rest](decisions/shards-that-rest.md): idle shards take turns, the count of shards, and a giant's cell
+- [Paying once for the shards that rest](decisions/paying-once-for-resting-shards.md): shared dates, renewed grants, a brief status, and one timer
 - [Smaller batches of reads, and what is left of the tail](decisions/smaller-batches-of-reads.md): half the wait for reads, the designs that lost, and why each target on one machine is missed
 - [The Raft log](decisions/raft-log.md): in Pebble, or on its own (*partly superseded*)
 - [A store without a memtable](decisions/no-memtable.md): recent changes in a hash table, and whole tables for Pebble (*partly superseded*)
