@@ -81,6 +81,7 @@ func TestARecordIsThereUntilItsTimeAndThenGoes(t *testing.T) {
 	feed := &pb.Request{Body: &pb.Request_Changes{Changes: &pb.ChangesRequest{}}}
 	feed.GetChanges().Cursor = c.Must(West, &pb.Request{Body: &pb.Request_Changes{Changes: &pb.ChangesRequest{FromNow: true}}}).GetChanges().Next
 	c.Must(East, Put("acme", "old", `{"until":-0.5}`, ""))
+	c.Converge()
 	wantHeld(c, East, "later none null put-off text")
 	c.Converge()
 	var shown []string
@@ -256,6 +257,7 @@ func TestExpiryGoesOnAfterAReseedAndALostOneIsNotFiled(t *testing.T) {
 	Equal(c, "the items", len(c.Ledger(East)), 0)
 	c.FailBack("acme")
 	c.Must(East, cart(c, "second", 0))
+	c.Converge() // or a follower that has yet to get it would pass for one that has expired it
 	wantHeld(c, West, "kept")
 	wantHeld(c, East, "kept")
 }

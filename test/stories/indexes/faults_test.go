@@ -42,6 +42,7 @@ func TestAReplayWorksOutItsRowsAgainAndForceDoesNotPassAUniqueIndex(t *testing.T
 	c := shop(t)
 	c.Must(East, define("seats", true, "/seat"))
 	c.Must(East, together(seat("moved", 1), seat("forced", 2)))
+	c.Converge()
 	c.Strand("acme", seat("moved", 3), seat("forced", 4), seat("clashing", 5))
 	c.Poll(West, together(seat("forced", 6), seat("first", 5)), func(r *pb.Response) bool { return r.GetCommit() != nil })
 	c.Must(West, define("later", false, "/seat"))
