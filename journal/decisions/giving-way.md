@@ -50,6 +50,7 @@ On 2 x 12 two-core machines at the peak, nodes then took 0.82 of the cores, and 
 
 **`af4c072f` then had the lower write p99 on those machines in every phase:** 163 ms against 266 at the peak, and 111 against 1,581 in a drain. Our build left one thread only by processor time, and hosts stole up to half of a core.
 The rules for queueing and for a full machine came of that. So did longer jobs for a shard that is behind: at a full leader a job may run for 5 ms, and the wait for the next was 18 to 37. None of these was timed apart.
+With the rule for queueing, the choice of a standby and the day's other work (`c3154e98`), the p99 was 80 ms at the peak and 91 in the drain, on 0.88 of `af4c072f`'s cores. A region alone was still worse, with 228 against 113. That is one run of each.
 
 **Wrong guesses.** That a checkpoint should give way too: one that was far behind then got one stint for each look at the network. That processor time shows when a thread is full.
  That more threads would shorten the waits while cores are to spare: eight were no better than three. That applying on the loop would help one thread: a hand-over costs nothing there.

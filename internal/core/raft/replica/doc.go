@@ -10,7 +10,8 @@
 // does the work of all touched groups at once: it appends to the log, sends one message a peer, and gives what is
 // committed to workers, which apply it (apply.go). A leader sends entries while it syncs them; acknowledgements and
 // votes, its own included, wait for the sync (sync.go). A busy leader sends one of its two followers several rounds at
-// a time (standby.go), and followers apply several at a time (lumps.go).
+// a time (standby.go), and followers apply several at a time (lumps.go), giving way to all else
+// (giving_way.go).
 //
 // # The disk
 //
