@@ -1,7 +1,9 @@
 """Each method, on a sound cluster. The faults are in the scenarios that all clients share: test/clients."""
 
 import asyncio
+import inspect
 import pickle
+from collections.abc import AsyncIterator, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from decimal import Decimal
 from typing import Any, get_args, get_type_hints
@@ -233,3 +235,13 @@ def test_both_clients_have_every_method() -> None:
 def test_every_code_has_a_class() -> None:
     codes = {kind.code for kind in homeport.HomeportError.__subclasses__() if kind.__name__ in homeport.__all__}
     assert codes >= set(get_args(get_type_hints(api.Problem)["code"]))
+
+
+def test_help_and_a_wrong_guess_name_the_options(db: Client) -> None:
+    put = inspect.signature(db.put)
+    assert {"tenant", "if_absent", "durability", "timeout"} <= set(put.parameters)
+    assert put.return_annotation is homeport.Saved
+    assert inspect.signature(Client.records).return_annotation == Iterator[homeport.Record]
+    assert inspect.signature(AsyncClient.records).return_annotation == AsyncIterator[homeport.Record]
+    with pytest.raises(TypeError, match="if_absent"):
+        db.put("acme", "k", 1, if_none_match="*")  # type: ignore[call-arg]

@@ -1,7 +1,6 @@
 """Carries plans out, on asyncio's loop."""
 
 import asyncio
-import functools
 import ssl
 from collections.abc import AsyncIterator, Callable, Coroutine
 from typing import Any, Concatenate, ParamSpec, Self, TypeVar
@@ -11,6 +10,7 @@ import httpx
 from ._base import KEPT_CONNECTIONS, BaseClient, http_request, no_reply
 from ._calls import Calls
 from ._plan import Emit, NoReply, Pause, Plan, Reply, Send, Stream
+from ._signature import described
 
 P = ParamSpec("P")
 T = TypeVar("T")
@@ -30,7 +30,7 @@ def _method(
                 return result
             outcome = await client._perform(step)
 
-    return functools.update_wrapper(method, make)
+    return described(method, make)
 
 
 def _iterator(
@@ -50,7 +50,7 @@ def _iterator(
             else:
                 outcome = await client._perform(step)
 
-    return functools.update_wrapper(iterator, make)
+    return described(iterator, make, AsyncIterator)
 
 
 class AsyncClient(BaseClient):

@@ -91,6 +91,7 @@ def check(options: Mapping[str, object], allowed: Any) -> None:
     """Refuse what would quietly drop a guard: a misspelt name, or the None of a read that found nothing."""
     for name, value in options.items():
         if name not in allowed.__optional_keys__:
-            raise TypeError(f"unexpected keyword argument {name!r}")
+            known = ", ".join(sorted(allowed.__optional_keys__))
+            raise TypeError(f"unexpected keyword argument {name!r}; the options are {known}")
         if value is None and name in _GUARDS:
             raise InvalidError(f"{name} is None; give it a value or leave it out")

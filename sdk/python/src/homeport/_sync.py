@@ -1,6 +1,5 @@
 """Carries plans out, in the caller's thread."""
 
-import functools
 import ssl
 import time
 from collections.abc import Callable, Iterator
@@ -11,6 +10,7 @@ import httpx
 from ._base import BaseClient, http_request, no_reply
 from ._calls import Calls
 from ._plan import Emit, NoReply, Pause, Plan, Reply, Send, Stream
+from ._signature import described
 
 P = ParamSpec("P")
 T = TypeVar("T")
@@ -28,7 +28,7 @@ def _method(make: Callable[Concatenate[Calls, P], Plan[T]]) -> Callable[Concaten
                 return result
             outcome = client._perform(step)
 
-    return functools.update_wrapper(method, make)
+    return described(method, make)
 
 
 def _iterator(make: Callable[Concatenate[Calls, P], Stream[T]]) -> Callable[Concatenate["Client", P], Iterator[T]]:
@@ -45,7 +45,7 @@ def _iterator(make: Callable[Concatenate[Calls, P], Stream[T]]) -> Callable[Conc
             else:
                 outcome = client._perform(step)
 
-    return functools.update_wrapper(iterator, make)
+    return described(iterator, make, Iterator)
 
 
 class Client(BaseClient):
