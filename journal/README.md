@@ -793,6 +793,7 @@ what that cost, which test shows it and who found it.
 - [1420. The plan of `recover` did not foresee three waits](bugs/1420-a-plan-did-not-foresee-three-waits.md)
 - [1421. `recover` misses a second directory](bugs/1421-recover-misses-a-second-directory.md)
 - [1880. A stream that ended with answers queued crashed its node](bugs/1880-a-stream-that-ended-crashed-its-node.md)
+- [1960. A record expired between two replays](bugs/1960-a-record-expired-between-two-replays.md)
 
 ## Old words and new
 

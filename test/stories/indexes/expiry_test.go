@@ -336,3 +336,27 @@ func TestATenantThatIsDeletedAsItsRecordsExpireLeavesNoneOfThatToTheNext(t *test
 	c.Run(time.Minute)
 	Equal(c, "the next tenant's records", held(c, East), "old")
 }
+
+// A long replay makes the cart again, with a time that has passed, well before the write that put that time off.
+func TestARecordIsNotExpiredBetweenTwoReplaysOfARun(t *testing.T) {
+	c := withCarts(t)
+	writes := []*pb.Request{cart(c, "cart", 30*time.Second)}
+	for i := range 6 {
+		writes = append(writes, Put("acme", "order", fmt.Sprint(i), ""))
+	}
+	c.Strand("acme", append(writes, &pb.Request{Body: &pb.Request_Commit{Commit: &pb.CommitRequest{
+		Tenant: "acme", Ops: []*pb.Op{{Key: "cart", Add: &pb.Add{Path: "/until", By: 3600}}},
+	}}}, Put("acme", "left-open", "1", ""))...)
+	c.BringBack(East)
+	c.Must(West, cart(c, "due", 0))
+	wantHeld(c, West, "")
+	c.Run(30 * time.Second)
+
+	items := c.Ledger(West)
+	for _, item := range items[:len(items)-1] {
+		c.Must(West, Resolve(item.Id, false))
+		c.Run(4 * time.Second)
+	}
+	c.Must(West, cart(c, "due", 0))
+	wantHeld(c, West, "cart order")
+}

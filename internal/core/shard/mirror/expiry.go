@@ -13,6 +13,9 @@ import (
 // A leader surveys its shard's indexes with "expire" now and then, and lines up those that have rows whose time has come.
 // They take turns, one step each, so one with a million does not hold up another. Surveys and the reads for steps run off the
 // loop, and a shard with nothing due proposes nothing. None of this is stored: a new leader begins with a survey.
+//
+// A replay may make a record again with a time that has passed, and only later the write that put that time off. So a
+// tenant with open items in the ledger is passed over, unless their count has not fallen since the survey before.
 
 const (
 	// surveyPeriod leaves most of the minute within which a record is promised to go.
@@ -28,6 +31,8 @@ type sweep struct {
 	// surveyAt is when the next survey begins. surveyFrom is the tenant that one which is under way has reached, or empty.
 	surveyAt   machine.Instant
 	surveyFrom string
+	// open and openBefore count the open items of the tenants with something due, as this survey and the last found them.
+	open, openBefore map[string]uint64
 	// line has the indexes that wait for a step. nextRow has each of those, and the one whose step is being read, with the
 	// row that it goes on from.
 	line    []reads.Expiring
@@ -76,6 +81,7 @@ func (s *stream) survey(unixSeconds int64) {
 	w, from := &s.sweep, s.sweep.surveyFrom
 	if from == "" {
 		w.surveyAt = s.m.Now().Add(surveyPeriod)
+		w.open, w.openBefore = map[string]uint64{}, w.open
 	}
 	var due []reads.Expiring
 	var next string
@@ -85,6 +91,10 @@ func (s *stream) survey(unixSeconds int64) {
 			w.nextRow = map[reads.Expiring][]byte{}
 		}
 		for _, x := range due {
+			w.open[x.Tenant] = x.OpenItems
+			if before, known := w.openBefore[x.Tenant]; x.OpenItems > 0 && (!known || x.OpenItems < before) {
+				continue
+			}
 			if _, waits := w.nextRow[x]; !waits {
 				w.line = append(w.line, x)
 			}

@@ -18,6 +18,8 @@ import (
 type Expiring struct {
 	Tenant string
 	Index  uint32
+	// OpenItems is how many the tenant had in the ledger when the index was found due. Fewer show that they are being replayed.
+	OpenItems uint64
 }
 
 // DueIndexes returns the indexes that have a row whose time has come, among those of some tenants from a name on. It also
@@ -35,13 +37,19 @@ func (r *Reading) DueIndexes(from string, tenants int, unixSeconds int64) (due [
 		r.Check(stored.UnmarshalVTUnsafe(value))
 		for _, x := range stored.All {
 			if keyspace.Expires(x) {
-				expiring = append(expiring, Expiring{string(r.Rest(key)), x.Id})
+				expiring = append(expiring, Expiring{Tenant: string(r.Rest(key)), Index: x.Id})
 			}
 		}
 		return true
 	})
 	span := index.DueAt(unixSeconds)
-	return slices.DeleteFunc(expiring, func(x Expiring) bool { return !r.owns(x.Tenant) || r.rowsIn(x, span, 1) == nil }), next
+	for _, x := range expiring {
+		if r.owns(x.Tenant) && r.rowsIn(x, span, 1) != nil {
+			x.OpenItems = r.WatchOf(x.Tenant).Open
+			due = append(due, x)
+		}
+	}
+	return due, next
 }
 
 func (r *Reading) owns(tenant string) bool {
@@ -68,6 +76,9 @@ func (r *Reading) DueRows(x Expiring, from []byte, most int, unixSeconds int64) 
 		return nil, nil
 	}
 	rows = r.rowsIn(x, index.DueAt(unixSeconds).From(from, false), most+1)
+	if r.WatchOf(x.Tenant).Open < x.OpenItems { // A replay has begun since the survey.
+		return nil, nil
+	}
 	keys := make([][]byte, len(rows))
 	for i, row := range rows {
 		keys[i] = r.Record(x.Tenant, string(index.RecordOf(row.Key, row.Value)))
