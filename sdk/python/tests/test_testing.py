@@ -1,3 +1,9 @@
+import os
+import signal
+import subprocess
+import sys
+from pathlib import Path
+
 import pytest
 
 from homeport import Client, OwnerUnreachableError, UnavailableError
@@ -34,3 +40,18 @@ def test_a_failed_start_says_why(monkeypatch: pytest.MonkeyPatch) -> None:
     monkeypatch.setenv("HOMEPORT_BIN", "no-such-program")
     with pytest.raises(FileNotFoundError, match="HOMEPORT_BIN"):
         LocalCluster()
+
+
+def test_a_script_that_fails_leaves_no_process() -> None:
+    script = """
+import json
+from homeport.testing import LocalCluster
+cluster = LocalCluster()
+print(json.loads(cluster.file.read_text())["witness"]["pid"])
+raise SystemExit(1)
+"""
+    witness = int(subprocess.run([sys.executable, "-c", script], stdout=subprocess.PIPE, check=False).stdout)
+    runs = Path(f"/proc/{witness}/exe").exists()
+    if runs:
+        os.kill(witness, signal.SIGKILL)
+    assert not runs

@@ -1,5 +1,6 @@
 """A real cluster for an application's tests. It needs the program `homeport`, on PATH or in HOMEPORT_BIN."""
 
+import atexit
 import os
 import shutil
 import subprocess
@@ -49,6 +50,9 @@ class LocalCluster:
             else:
                 raise RuntimeError(f"the cluster did not start: {said}")
             resources.callback(self._run, "down")  # A forked process may hold the input open.
+            # Otherwise the exit would remove the folder first, and with it the list of the processes to stop.
+            atexit.register(self.close)
+            resources.callback(atexit.unregister, self.close)
             self._resources = resources.pop_all()
 
     def client(self, **options: Unpack[FileOptions]) -> Client:
