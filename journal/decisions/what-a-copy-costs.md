@@ -62,6 +62,19 @@ With even traffic a third of those bytes are values that compaction moves, and o
 | Write p50; p99, ms | 28, 27; 63, 63 | 21, 22; 49, 60 |
 | µs of CPU for a write | 460, 453 | 451, 475 |
 
+**Beyond the budget, where it may have cost something.** On the idle machine `9d83f25e` ran in turn with the same and all five changes. One cluster had the least memory that a node may have:
+`-rate 40000 -seconds 16 -records 1500000 -tenants 10000 -shards 12 -memory 256MiB write`, for 420 MB of records. A cluster like the last one, with an emptied cache, shared its disk. No answer was wrong.
+
+| | Before | After |
+|---|---|---|
+| Little memory: µs for a write | 274, 282, 269 | 276, 257, 256 |
+| **Its missed writes** | none | **1.9%, 0.6%, 3.2%** |
+| From the disk: µs for a write | 785, 804, 776 | 738, 751, 737 |
+| Its write p50; p99, ms | 11.4, 13.2, 11.8; 22, 26, 22 | 12.0, 11.0, 10.1; **48, 49**, 20 |
+
+**The misses are not explained.** A checkpoint there is under a megabyte. We suspect the syncs of the further segments of bases, or the rests that a checkpoint now takes within a page. Both came with `a787f92b`.
+So the gain in p99 from reading early is not confirmed either.
+
 ## Three designs, bounded
 
 `e7112ea4`, in the history only, has a switch that leaves out the work which each would save. None is sound, so these are the most that each could gain. One run each, side by side as above, of 160 µs.
@@ -86,6 +99,7 @@ That needs values that two keys share, in the memtable, in snapshots and in repa
 
 ## Wrong guesses
 
+- **That a page whose base locates no value has none to release.** After a drop the base has the delta's values too. That was [bug 1804](../bugs/1804-a-value-beside-a-drop-stayed-live.md), which 240 fresh seeds had not met.
 - **That applying mostly waits for memory.** The hottest instructions were first loads, so we expected looking ahead to halve it. With those gone it is still 8 µs a copy on crowded cores, spread over some sixty functions of ours, of which none has 0.8% of the whole.
   What is left is the length of the path: a write is decoded, encoded as an entry, hashed for its checksums, and set as three keys and part of a run, each under a lock.
 - **That one piece of the structure was the cost.** The three bounds say otherwise. To reach the limit, followers would have to store the bytes that Raft's log already has, and not work a write out again.
