@@ -16,7 +16,7 @@ compares its own with its peers', and declares one verdict. The rules for hangs 
 | Clients time reads with a token too | Not built. Those also wait for the other region, each client would learn alone, and nobody would name the node |
 | Peers score a node | Not built. [Two nodes can each find the other better](who-leads.md) |
 | A probe that writes and syncs | Not built. It adds syncs to a slow disk, and sees no backlog. The price is that an idle cell does not notice a slow disk |
-| Ask the kernel about pressure and throttling | Not built. It covers only the causes that we thought of, and the simulator has no kernel |
+| Ask the kernel about pressure and throttling | It covers only the causes that we thought of, and the simulator has no kernel. Built later, for [one cause](#a-crowded-host) |
 | **A node times its own work, and compares** | Chosen |
 
 A round trip has two ends, so a node takes the best of its paths. Only a fault of its own makes all of them slow.
@@ -59,6 +59,23 @@ Twelve callers write through a gateway and read with the token. One node is sick
 
 With a follower's disk at 10 writes a second, the p99 of reads was 600 ms. After half a minute it is now 10 ms, as usual. Starved memory and links were tried only in simulation.
 A follower's claim to lead used to be timed in ticks, which a starved leader has few of. It now goes by the clock.
+
+## A crowded host
+
+[On shared two-core machines](../findings/where-the-time-goes.md) a quarter of the hosts withheld 30 to 55% of a machine's time. A leader there took 250 ms over a write, and its busiest tenant waited for seconds,
+while its followers were half idle. It was seldom slow by the rules above, since its quickest sync was as quick as ever, and those rules ignore the longer waits on purpose.
+
+So we did ask the kernel after all. A node is slow while its host withholds a fifth of its time, and 2.5 times what a peer's does. Load cannot fake that, and a follower can measure it, so it needs no rest of minutes.
+A host that caps each guest would withhold most from whichever leads. The rule for slowness that came with the groups covers that.
+
+| At the peak, in single runs that differ in other changes too | Withheld from leaders; followers | Steady write p99, ms | In the drain | In the return |
+|---|---|--:|--:|--:|
+| Without (`f96d6364`) | 15; 16% | 266 | 1,581 | 3,703 |
+| With (`c3154e98`) | 7; 19% | 80 | 91 | 121 |
+| And the verdict stands until half of the evidence has gone (`38537cda`) | 7; 12% | 110 | 83 | 171 |
+
+Only the first column is this rule's alone. **Leadership now moves often:** about 50 times in ten minutes over eight cells, and 42 with the last change. Half of the moves are returns to the placement's first node, which gain nothing.
+Dropping those would need another way to gather a cell's shards on one leader.
 
 ## Dialling, and moves
 

@@ -4,3 +4,59 @@
 
 **The question.** What does `brief-day.json` miss on 2 x 12 machines of two cores, how far is each phase from the hardware's limit, and what do the machines do meanwhile?
 One machine of 32 cores cannot hold six copies of 60 million orders and make the load too, and its packets are nearly free. The busiest of four cells decides, so this takes all 24 machines.
+
+**The answer: every answer was right, and a lone region does not hold the peak with little skew.** The machines were busy, and not waiting, except in a rejoin.
+A third of their work was the kernel's, for packets. The slowest requests were those of a machine whose host withheld its time.
+
+## How it was measured
+
+The machines are virtual, with 8 GiB, on hosts that others share. Their network is a tunnel that runs on their own cores, and 70 ms part the regions. Eight generators ran on eight machines of eight cores.
+Every 5 s each machine noted `/proc/stat`, its packets, its threads' `schedstat` and its node's `/metrics`. The hosts changed from minute to minute, and took up to 60% of single machines' time.
+
+| The limit | How it was counted |
+|---|---|
+| 1.1 cores for the peak | 294,000 gets at 1.4 µs, 6,000 lists at 15 and 25,000 writes at 25, which are the least that a saturated prototype took |
+| 2 ms for a read | One round trip. The network promises no less |
+| 5 ms for a write | Two round trips, and a sync of under 1 ms |
+| 15 s for the drain | 30 million events on three copies at 2 µs, which is a follower's time in a large lump, over the 12 cores that were idle |
+| 4 s for the ledgers | 3 million stranded writes likewise, over West's 4.5 idle cores |
+| 3.9 s for a takeover | The lease and its margin |
+
+## The whole day, before the changes
+
+`4f74bf2d`, once. No answer was wrong, no write was lost, and no alarm was false. `verify` then took 90 s. [The report](../../benchmarks/results/2027-01-10/brief-day-4f74bf2d.json) has the rest.
+The last five columns are shares of the machines' time, for leaders; followers. *Network* is all work outside the node's process.
+
+| Phase | Write p50; p99, ms | Read p50; p99 | Missed | Cores | Node | Network | Disk | Withheld | Idle |
+|---|---|---|--:|--:|---|---|---|---|---|
+| *The limit* | 5 | 2 | none | 1.1 | | | | | |
+| Steady | 18; 74 | 6; 61 | none | 18.3 | 40; 37 | 28; 19 | 1; 0 | 7; 9 | 24; 34 |
+| A machine dies | 21; 118 | 7; 63 | none | 18.6 | | | | | |
+| The cut | 18; 131 | 6; 99 | 0.001% | 18.5 | 39; 38 | 24; 17 | 1; 0 | 11; 12 | 25; 32 |
+| The drain | 36; 220 | 12; 614 | 1.6% | 23.5 | 48; 47 | 27; 19 | 1; 1 | 9; 15 | 16; 19 |
+| The takeover | 37; 1,163 | 12; 934 | 2.2% | 11.9 | 53; 48 | 25; 16 | 1; 3 | 5; 13 | 16; 20 |
+| Alone | 30; 332 | 10; 473 | 0.9% | 11.9 | 53; 48 | 24; 17 | 1; 0 | 6; 12 | 16; 23 |
+| With little skew | 51; 354 | 23; 803 | **24%** | 13.9 | 58; 58 | 22; 16 | 0; 1 | 5; 10 | 15; 15 |
+| Less a machine | 34; 257 | 15; 811 | **10%** | 12.0 | 57; 50 | 23; 16 | 1; 0 | 4; 16 | 15; 18 |
+| The return, in West | 41; 623 | 12; 930 | 4.6% | 21.4 | 55; 51 | 25; 16 | 2; 0 | 6; 12 | 12; 20 |
+| The return, in East | | | | | 30; 28 | 10; 6 | 1; 1 | 9; 18 | 50; 46 |
+
+| Work | Limit | Half were done | The last | Why it was last |
+|---|--:|---|---|---|
+| 29.8 million events drain | 15 s | Three of eight leaders by 280 s, judged by the bytes that they sent | One was not done when the link was cut again, at 330 s | More work, and a follower with 36% withheld. A shard was also moved in the middle |
+| 20,000 tenants are writable | 3.9 s | | 4.7 s | |
+| East undoes 3 million writes | | Half of its shards by 14 s, and 90% by 21 | 44 s | The two busiest shards, each on one thread |
+| Both ledgers have them | 4 s | | 202 s, once the load had ended. **So the failback was refused** | Waiting: West's full machines let little in, while East's were half idle |
+
+A steady write's mean 13.8 ms at its leader were 1.1 in the intake, 2.9 waiting for a round, 6.7 replicating, 2.1 waiting to be applied, 0.1 applying and 0.9 answering.
+Nearly all of that is waiting for a core. A node's threads together waited 1.2 to 1.5 s in each second, and a machine made 24,000 to 29,000 switches of context.
+
+**What we took from it.**
+
+| Seen | Done |
+|---|---|
+| A leader had 3,000 packets a second each way with eight clients, and 450 with its followers. Each costs about 90 µs | Clients take turns with a node that has none to spare |
+| Every hand-over between threads waited for a core | [Background work gives way](../decisions/giving-way.md) |
+| Leaders' jobs waited for up to 2,300 old records a second from the disk | A leader reads them while it replicates |
+| A slow follower refused reads while its cell had room | The client draws a replica by its burden, and takes a refused read to another |
+| The slowest writes were one leader's, beside idle followers | [Leadership leaves a crowded host](../decisions/one-judgement-of-health.md#a-crowded-host) |
