@@ -3,13 +3,15 @@ package apply
 import (
 	"slices"
 
+	"tidewell.dev/homeport/internal/core/shard/keyspace"
+	"tidewell.dev/homeport/internal/core/shard/rules"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 	"tidewell.dev/homeport/internal/core/storage"
 )
 
 // Items are filed in the order of a log, and replayed in that of their tenants. So in a ledger that outgrows memory
-// each replay would wait for the disk twice, for its item and for its record, and the other region once. The worker
-// that waits is the one that applies clients' writes.
+// each replay would wait for the disk three times: for its item, its record and its key. The other region would wait
+// once. The worker that waits is the one that applies clients' writes.
 
 // ItemsPrefetched is as many as the store fetches of one range.
 const ItemsPrefetched = 128
@@ -45,13 +47,16 @@ func (c *Change) scanPrefetching(start, end []byte, expected int, visit func(key
 	}
 }
 
-// prefetchRecordsOf is for those that some items write. It leaves any error for their replays to meet.
+// prefetchRecordsOf is for those that some items write, and for their lists of same-key items.
+// It leaves any error for their replays to meet.
 func (c *Change) prefetchRecordsOf(names [][]byte) {
 	c.prefetch(func(space *storage.Space, p *storage.Prefetch) {
 		s := c.Apart()
 		for _, name := range names {
 			var item shardpb.Item
-			s.Load(s.Item(name), &item)
+			if s.Load(s.Item(name), &item) && item.Write != nil {
+				space.PrefetchKey(p, c.SameKeyItems(keyspace.HashKey(item.Write.Tenant, rules.ReplayKey(&item))))
+			}
 			for _, op := range item.Write.GetOps() {
 				space.PrefetchKey(p, c.Record(item.Write.Tenant, op.Key))
 			}
