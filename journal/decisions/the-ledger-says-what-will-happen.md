@@ -47,7 +47,14 @@ Processor time to list an item, in µs, for 5,000 items of one tenant in pages o
 | Clean orders of one line | 28 to 35 | 55 to 65 |
 | Orders that are all `written`, with stock for half | 24 to 28 | 323 to 354 |
 
-The last row pays for each page rehearsing from the tenant's first open item. Nothing has been tried to win that back.
+The last row paid for each page rehearsing from the tenant's first open item. Three changes, not timed apart, took it from 314 to 100, 101 and 112:
+
+- A node keeps the last page's rehearsals for 3 s. The next page goes on with them if the tenant's row and the shard's stored state are the same, and answers as it would have anyway.
+- An item is made in its turn at once, where it was first tried and later made.
+- No bulk replay makes an item that is `written`, so that rehearsal is left out. The tests still run it, and assert that.
+
+That is still four times what it was before rehearsals, since an item is worked out three times: for its verdict, for force now, and for force in its turn. The profile is flat.
+A tenant that is written between two pages gains only from the last two changes. To go on with an older snapshot would help there, but could call an order `guard` after its stock had been refilled.
 
 ## Before an upgrade is finished
 

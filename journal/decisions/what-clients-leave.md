@@ -2,6 +2,8 @@
 
 2027-01-10
 
+> The share, the part of the spare cores and the replay's limit are superseded by [A thin stream that stands back](standing-back.md).
+
 **The problem.** A drain, the filing of stranded writes and a bulk replay each got [a share of each round](a-share-of-each-round.md), and at most 50,000 units of cost a second.
 That was wrong in both directions.
 
