@@ -186,6 +186,19 @@ func TestSlowRoundsDoNotCapTheBusiestTenant(t *testing.T) {
 	}
 }
 
+// A leader whose host withholds its cores takes that long, and the busiest tenant has two fifths of its cell's writes.
+func TestVerySlowRoundsDoNotCapTheBusiestTenant(t *testing.T) {
+	n := newNode()
+	others, busiest := n.offer("t", 5000, 3700, 1), n.offer("busiest", 1, 2500, 1)
+	n.settle(others, busiest)
+	n.roundTrip = 5 * windowTime
+	n.settle()
+	n.settle(others, busiest)
+	if busiest.shed > 0 || busiest.p99() > 2*others.p99() {
+		t.Errorf("%d of its writes were shed, and its p99 was %v beside %v", busiest.shed, busiest.p99(), others.p99())
+	}
+}
+
 // A takeover lets the writes of several seconds arrive within one. The busiest tenant has a tenth of them.
 func TestTheBurstAfterATakeoverIsNotShed(t *testing.T) {
 	n := newNode()

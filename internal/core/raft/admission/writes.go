@@ -273,7 +273,10 @@ func (w *writes) excessQueue(t *tenant) *pacedQueue {
 
 // assuredWindow follows the time that a write takes, as the window does (round_time.go). That covers two such times, so
 // a quarter of it lets busy tenants have half of what the node does. A fixed one would cap their rate when rounds are slow.
-func (w *writes) assuredWindow() Cost { return max(leastAssuredWindow, w.window/4) }
+// The window stops growing at longestWindowTime, so beyond that it goes by the time itself.
+func (w *writes) assuredWindow() Cost {
+	return max(leastAssuredWindow, w.window/4, Cost(w.control.capacity*w.roundTime.mean.Seconds()/2))
+}
 
 // excessPace is the turn queue's own pace, or what is assured if that is more.
 func (w *writes) excessPace(t *tenant) float64 {
