@@ -9,7 +9,7 @@ import (
 
 const (
 	// replayCost is that of one item of a bulk replay, which reads more than a write does, and stores the item again.
-	replayCost = 2
+	replayCost = 3
 	// mostStepItems keeps an idle node's step short, since a client may arrive just after it has begun.
 	mostStepItems = 256
 )

@@ -31,9 +31,9 @@ const (
 	// mostApplying is in threads. Clients' writes queue behind it for the loop and for their shard, whatever is idle.
 	mostApplying = 0.5
 	// assuredSparePace is in cost a second. It is what a full cell gets, unless its clients queue.
-	assuredSparePace = 12_500
-	// To send an entry costs less than half of what it does to receive one.
-	sendsPerApplying = 2
+	assuredSparePace = 20_000
+	// To send an entry costs less than a third of what it does to receive one.
+	sendsPerApplying = 3
 	// The share is at least what the node applies in shareTime. The least is one batch of the link.
 	shareTime       = 2500 * time.Microsecond
 	leastShare Cost = 64
@@ -95,7 +95,7 @@ func (c *Control) SendingPace() float64 {
 	if !c.hasClients() {
 		return math.Inf(1)
 	}
-	return max(assuredSparePace, sendsPerApplying*c.sparePace())
+	return max(assuredSparePace/2, sendsPerApplying*c.sparePace())
 }
 
 // share grows with the time that a round takes, so that the pace alone sets the rate.
