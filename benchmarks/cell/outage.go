@@ -113,11 +113,15 @@ func (o outage) run(ctx context.Context) (report *results.Report, costs string, 
 			}
 			return err
 		}
-		report, err = c.offer(ctx, phases, nil)
+		var steady []nodeUsage
+		var steadyErr error
+		report, err = c.offer(ctx, phases, func() { steady, steadyErr = c.watchNodes(ctx, "steady", steadySeconds*time.Second) })
 		if report != nil {
 			report.Summarize(os.Stdout)
 		}
-		return errors.Join(err, watchers.Wait())
+		err = errors.Join(err, steadyErr, watchers.Wait())
+		costs += "\n  steady:" + describeStages(steady)
+		return err
 	})
 	return report, costs, err
 }

@@ -158,6 +158,16 @@ var doorMutants = []mutant{
 		catcher{"test/stories/budgets", "TestAHealStopsNoWritesThoughTheCutFilledTheDisks"},
 	},
 	{
+		"door: let a drain go on while a follower's reads queue",
+		[]edit{{"raft/admission/admission.go", "conditions.SpareCores < 0 || ", ""}},
+		catcher{"test/stories/mirroring", "TestADrainStandsBackWhileAFollowersReadsQueue"},
+	},
+	{
+		"door: send a backlog as fast as it is taken",
+		[]edit{{"shard/mirror/send.go", "s.awaitSendingPace(bytes); wait > 0", "s.awaitSendingPace(bytes); false"}},
+		catcher{"test/stories/mirroring", "TestANodeWithClientsSendsABacklogAtAPace"},
+	},
+	{
 		"door: let a tenant outrun the link",
 		[]edit{{"raft/admission/undelivered.go", "if o.Silent ||", "if true ||"}},
 		catcher{"test/stories/mirroring", "TestTheTenantsThatOutrunAHealthyLinkAreSlowed"},
