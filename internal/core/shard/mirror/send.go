@@ -238,7 +238,7 @@ func (s *stream) fetch() {
 		return
 	}
 	s.fetching = true
-	bytes := min(max(s.link.bytes(s.m.Now())/fetchesPerWindow, s.backlogWindow, fetchBytes), mostFetchBytes)
+	bytes := min(max(s.link.bytes(s.m.Now())/fetchesPerWindow, s.backlogWindow-s.flying, fetchBytes), mostFetchBytes)
 	if wait := s.awaitSendingPace(bytes); wait > 0 {
 		s.m.After(wait, func() { s.fetchNow(bytes) })
 	} else {
