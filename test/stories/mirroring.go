@@ -83,17 +83,18 @@ func (c *Cluster) AwaitHaltInWest() {
 // A message keeps the share that it had when it was sent, so the link is slower to recover than a real one.
 func (c *Cluster) ShareLink(bytesPerSecond int) { c.shareLink(bytesPerSecond, 0) }
 
-// ShareLinkButForHeartbeats gives a lone small packet no share. It is for a story in which a backlog must get the whole
+// ShareLinkButForHeartbeats gives no share to what is about to be gone. It is for a story in which a backlog must get the whole
 // link: a heartbeat that is gone in a millisecond would otherwise halve that for as long as an envelope takes.
-func (c *Cluster) ShareLinkButForHeartbeats(bytesPerSecond int) { c.shareLink(bytesPerSecond, 512) }
+func (c *Cluster) ShareLinkButForHeartbeats(bytesPerSecond int) {
+	c.shareLink(bytesPerSecond, 5*time.Millisecond)
+}
 
-func (c *Cluster) shareLink(bytesPerSecond, leastBytes int) {
+func (c *Cluster) shareLink(bytesPerSecond int, negligible time.Duration) {
 	type connection struct {
 		from, to machine.Peer
 		lane     machine.Lane
 	}
 	busyUntil, usual := map[connection]time.Duration{}, c.Delay
-	takesShare := map[connection]bool{}
 	var queued time.Duration
 	c.Sent = func(from machine.Sender, to machine.Peer, topic machine.Topic, body []byte) {
 		if queued = 0; from.Site != machine.West || to.Site != machine.East {
@@ -101,11 +102,10 @@ func (c *Cluster) shareLink(bytesPerSecond, leastBytes int) {
 		}
 		on, sharers := connection{from.Peer, to, topic.Lane()}, 1
 		for other, until := range busyUntil {
-			if other != on && until > c.Now() && takesShare[other] {
+			if other != on && until > c.Now()+negligible {
 				sharers++
 			}
 		}
-		takesShare[on] = len(body) >= leastBytes || busyUntil[on] > c.Now()
 		busyUntil[on] = max(busyUntil[on], c.Now()) + time.Duration(sharers*len(body))*time.Second/time.Duration(bytesPerSecond)
 		queued = busyUntil[on] - c.Now()
 	}
