@@ -199,8 +199,18 @@ func passOnPastAStaleFollower(t *testing.T, sinceRestart time.Duration) {
 		c.Fatal("East is not ready to pass reads on")
 	}
 	c.Run(100 * time.Millisecond) // The last answer is on its way.
-	for range 12 {
-		c.ReadsFrom(West, c.Next(East), Get("acme", "a", ""), "2")
+	// A read that meets the stale follower crosses twice. So East's nodes read side by side, to end in time however many do.
+	for range 4 {
+		answers := map[*Node]*pb.Response{}
+		for _, n := range c.Nodes[East] {
+			n.Core.Submit("test", []*pb.Request{Get("acme", "a", "")}, func(r *pb.Response) { answers[n] = r.CloneVT() })
+		}
+		c.RunUntil(time.Minute, func() bool { return len(answers) == len(c.Nodes[East]) })
+		for _, n := range c.Nodes[East] {
+			if r := answers[n]; string(r.GetGet().GetValue()) != "2" || r.GetAnsweredBy() != West {
+				c.Fatalf("%s answered %v, want 2 by West", n.Name, r)
+			}
+		}
 		Equal(c, "that the follower still counts as current", c.Now() < staleAt, countsAsCurrent)
 	}
 }
