@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/rand"
 	"crypto/sha256"
+	"errors"
 	"iter"
 
 	"tidewell.dev/homeport/internal/limits"
@@ -134,6 +135,10 @@ func (c *Client) CredentialsNamed(ctx context.Context, name string) ([]*pb.Crede
 
 func (c *Client) listCredentials(ctx context.Context, q *pb.ListCredentialsRequest) (*pb.ListCredentialsResponse, error) {
 	response, err := c.Do(ctx, &pb.Request{Body: &pb.Request_ListCredentials{ListCredentials: q}})
+	if errors.Is(err, ErrInvalid) { // A node of 0.3.0 takes only the request for all, so the rest is one page.
+		q = &pb.ListCredentialsRequest{Cursor: q.Cursor, Name: q.Name}
+		response, err = c.Do(ctx, &pb.Request{Body: &pb.Request_ListCredentials{ListCredentials: &pb.ListCredentialsRequest{}}})
+	}
 	return q.Page(response.GetListCredentials()), err
 }
 

@@ -72,7 +72,7 @@ func TestAReplicaThatIsBehindIsNotChosenBecauseTheOthersAreBusy(t *testing.T) {
 func TestReadsShareABatchAndGoToTheLeaderOnlyIfBothFollowersAreSlow(t *testing.T) {
 	r := newRegion(&cluster{}, pb.East, nil)
 	leader, a, b := newNode(r, "leader"), newNode(r, "a"), newNode(r, "b")
-	// expect takes the shares of the leader, a and b. Zero and one are exact.
+	// expect takes the shares of the leader, a and b. Zero is exact.
 	expect := func(when string, shares ...float64) {
 		t.Helper()
 		const draws = 10_000

@@ -797,6 +797,7 @@ what that cost, which test shows it and who found it.
 - [1880. A stream that ended with answers queued crashed its node](bugs/1880-a-stream-that-ended-crashed-its-node.md)
 - [1960. A record expired between two replays](bugs/1960-a-record-expired-between-two-replays.md)
 - [1961. A Python script that ended left its cluster running](bugs/1961-a-python-script-left-its-cluster-running.md)
+- [1980. New commands could not list an old release's credentials](bugs/1980-new-commands-could-not-list-an-old-releases-credentials.md)
 
 ## Old words and new
 

@@ -20,3 +20,16 @@ The value cache's tests covered prefetching beside a compaction, and nothing doe
 
 Since then, an item may say `before_unknown` with no disk lost, if the simulator saw its shard abandon its log after the write, and a rival takeover followed. Abandoning drops
 the undos by design. In seed 1008000002 they were gone up to offset 131, and the rival's fork was at 84. A second reader, which was a model, found it no wider than that.
+
+Another such reader went through the changes from `4f74bf2d` to `7e04bda9`. It judged each of these justified, by reading alone.
+
+| Where | What can pass now |
+|---|---|
+| `test/simulation/faults_damage.go`, `last_copies.go` | Faults spare the last copy of a worked-out document or an audit record. Seed 1061003835 may no longer meet its first bug |
+| `test/history/numbers.go` | A numbered item may be `guard` after any listed loss of its log, whenever that was. The product's window is narrower |
+| `test/history/allowances.go` | `before_unknown`, as above, has no bound on the offset |
+| `admission/admission_test.go` | A drain takes 0.2 to 0.45 of the spare cores, and not 0.4 to 0.6, as [its pace](../decisions/standing-back.md) was changed |
+| `client/node_test.go` | The choice of a replica is drawn now, so a share of one passes at 0.95 |
+
+No second reader has seen three later changes. `ShareLinkButForHeartbeats` gives no share to a connection that is busy for under 5 ms. The set-up of `torn_test.go` repeats until its write lies in the last segment.
+And `TestAReadThatIsPassedOnShowsNoLessThanBefore` has its three nodes read side by side, since twelve reads in a row fitted its window only by luck. It still catches its planted bug.

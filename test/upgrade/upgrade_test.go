@@ -134,6 +134,15 @@ func TestAClusterIsUpgradedUnderLoadAndCanGoBackUntilThatIsFinished(t *testing.T
 	c.expect(oldLevel, old)
 	expectNoAlarm := c.watchForAlarms()
 
+	t.Log("the new commands manage the old release's credentials")
+	for _, command := range []string{"credential create storefront --role application", "credential list"} {
+		arguments := append(strings.Fields(command), "--cluster", c.LayoutPath())
+		output, err := exec.Command(current.path, arguments...).CombinedOutput()
+		if err != nil || command == "credential list" && !strings.Contains(string(output), "storefront") {
+			t.Errorf("%s: %v: %s", command, err, output)
+		}
+	}
+
 	t.Log("a whole region, one node of the other, the witness and a gateway are upgraded")
 	some := []string{"gateway-east", "east-0", "east-1", "witness", "east-2", "west-0"}
 	c.roll(l, current, some...)
