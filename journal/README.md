@@ -239,6 +239,8 @@ sketch that we began from, and *the peak* is [benchmarks/workloads/peak.json](..
 - [The peak on small machines, with dictionaries back](findings/the-peak-on-small-machines.md)
 - [Six times the load](findings/six-times-the-load.md): the peak is held, and a region's death is not
 - [Where a loaded node's bytes are](findings/where-a-loaded-nodes-bytes-are.md): a third is the replay window
+- [What became slower](findings/what-became-slower.md): small budgets of memory, and many threads
+- [Figures up to the third release](findings/figures-of-the-third-release.md)
 - [Figures from around the first release](findings/figures-of-the-first-release.md)
 - [Where the time goes](findings/where-the-time-goes.md): the brief's day on 2 x 12 machines, beside the hardware's limits
 - [The worst day at full size](findings/the-worst-day-at-full-size.md)

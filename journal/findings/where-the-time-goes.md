@@ -24,7 +24,7 @@ Every 5 s each machine noted `/proc/stat`, its packets, its threads' `schedstat`
 
 ## The whole day, before the changes
 
-`4f74bf2d`, once. No answer was wrong, no write was lost, and no alarm was false. `verify` then took 90 s. [The report](../../benchmarks/results/2027-01-10/brief-day-4f74bf2d.json) has the rest.
+`4f74bf2d`, once. No answer was wrong, no write was lost, and no alarm was false. `verify` then took 90 s. [The report](../../benchmarks/results/2027-01-10/brief-day-4f74bf2d.report.json) has the rest.
 The last five columns are shares of the machines' time, for leaders; followers. *Network* is all work outside the node's process.
 
 | Phase | Write p50; p99, ms | Read p50; p99 | Missed | Cores | Node | Network | Disk | Withheld | Idle |
@@ -60,3 +60,36 @@ Nearly all of that is waiting for a core. A node's threads together waited 1.2 t
 | Leaders' jobs waited for up to 2,300 old records a second from the disk | A leader reads them while it replicates |
 | A slow follower refused reads while its cell had room | The client draws a replica by its burden, and takes a refused read to another |
 | The slowest writes were one leader's, beside idle followers | [Leadership leaves a crowded host](../decisions/one-judgement-of-health.md#a-crowded-host) |
+
+## After the changes
+
+`short-day.json` has the same size and rates, with cuts of 90 and 40 s. This is the first run of `904374fb`; [the manual](../../docs/reference/performance.md) has three in turn with `af4c072f`.
+The whole day was not run again. The generators were 46 ms late at p99 in the steady phase, and 2 to 15 ms in the others.
+
+| Phase | Write p50; p99, ms | Read p50; p99 | Missed | Cores | Node | Network | Disk | Withheld | Idle |
+|---|---|---|--:|--:|---|---|---|---|---|
+| *The limit* | 5 | 2 | none | 1.1 | | | | | |
+| Steady | 20; 218 | 7; 183 | none | 15.6 | 38; 29 | 24; 18 | 1; 0 | 6; 14 | 31; 38 |
+| The cut | 15; 100 | 6; 77 | none | 15.7 | 37; 31 | 22; 19 | 1; 1 | 6; 11 | 34; 39 |
+| The drain | 23; 159 | 7; 68 | none | 19.1 | 46; 38 | 26; 20 | 0; 0 | 4; 10 | 23; 32 |
+| The takeover | 22; 508 | 8; 159 | none | 11.1 | 53; 44 | 22; 15 | 0; 0 | 3; 17 | 22; 23 |
+| Alone | 23; 108 | 8; 66 | none | 10.8 | 49; 43 | 22; 17 | 0; 0 | 3; 13 | 25; 26 |
+| With little skew | 23; 189 | 11; 205 | none | 13.8 | 56; 58 | 21; 17 | 0; 0 | 4; 5 | 19; 20 |
+| Less a machine | 22; 105 | 8; 57 | none | 11.1 | 52; 48 | 20; 18 | 1; 0 | 8; 8 | 19; 25 |
+| The return, in West | 27; 195 | 7; 54 | none | 20.2 | 58; 45 | 23; 18 | 0; 1 | 7; 8 | 12; 28 |
+
+| Work, by statuses 4 s apart | Limit | Half of the shards | 90% | The last | Why it was last |
+|---|--:|--:|--:|--:|---|
+| 2.3 million events drain | 1 s | 10 s | 14 | 23 | More work: it was shard 2, which had 2.5 times the backlog of any other |
+| 510,000 writes reach the ledgers | 1 s | 12 s | 12 | 20 | The same shard |
+
+## What stands in the way
+
+The peak takes 14 times the limit's cores, and its median write three to four times the limit's wait.
+
+- **Batches are small.** The peak is spread over 24 nodes and eight clients, so a node gets two to ten requests a packet. The cluster pays 48 µs for a request, where saturated cores take 15.
+  A leader still has 5,000 packets a second, and the network is a fifth of every machine's time. Fewer packets mean longer waits: [that curve is flat](../decisions/one-rule-for-gaps.md).
+- **One thread is cheaper, and a full machine cannot have it.** With one, the peak took 13.9 cores (`f96d6364`), but a full leader's writes waited for seconds. With three on full machines it takes 15 to 16, and a leader's threads again wait 1.2 s in each second.
+- **A write costs what it did,** 120 µs on six copies. [No redesign of the store that we bounded](../decisions/what-a-copy-costs.md) gains over 5%.
+- **These hosts decide the p99.** It was 163, 42 and 287 ms in three runs of `af4c072f`. A smaller difference needs machines with cores of their own.
+- **With little skew a lone region is 80% full,** so it refuses reads as soon as one host withholds a quarter of a follower's time.
