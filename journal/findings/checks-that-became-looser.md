@@ -31,5 +31,7 @@ Another such reader went through the changes from `4f74bf2d` to `7e04bda9`. It j
 | `admission/admission_test.go` | A drain takes 0.2 to 0.45 of the spare cores, and not 0.4 to 0.6, as [its pace](../decisions/standing-back.md) was changed |
 | `client/node_test.go` | The choice of a replica is drawn now, so a share of one passes at 0.95 |
 
-No second reader has seen three later changes. `ShareLinkButForHeartbeats` gives no share to a connection that is busy for under 5 ms. The set-up of `torn_test.go` repeats until its write lies in the last segment.
+`ShareLinkButForHeartbeats` gives no share to a connection that is busy for under 5 ms. A second reader, which was a model, found that link a little kinder than before, with no assertion changed and `ShareLink` as it was.
+
+No second reader has seen two other changes. The set-up of `torn_test.go` repeats until its write lies in the last segment.
 And `TestAReadThatIsPassedOnShowsNoLessThanBefore` has its three nodes read side by side, since twelve reads in a row fitted its window only by luck. It still catches its planted bug.
