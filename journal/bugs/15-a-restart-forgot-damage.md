@@ -7,7 +7,7 @@ The node erased its replica, and with it the only sound copy.
 none until its scrub, at 32 MiB a second, had got that far.
 
 **The fix.** A store is not known to be sound until it has been scrubbed, and until every file that failed has been swept (`Space.Unchecked`).
-A leader reports that it may lack values until then (`lacksValues` in `replica/remains.go`).
+A leader reports that it may lack values until then (`lacksValues` in `replica/stand_ins.go`).
 
 **The test** is `TestAReplacedNodeKeepsItsReplicaUntilItsLeaderHasBeenScrubbed`.
 

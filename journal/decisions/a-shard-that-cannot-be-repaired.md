@@ -107,7 +107,7 @@ The same review found that a stand-in stayed for good, with no alarm, after the 
 We built only the last (`shard/standins.go`). A pass reads at most 5 MiB a second, and we have not timed one at full size. `go test ./internal/core -run StandIn` tells the stories.
 
 That was not enough. The rules that keep a last sound copy all asked the store for damage, and it sees none in a stand-in. The review had a replaced node return with the only sound copy, and it erased its replica before the next pass.
-The same node would have taken a Raft snapshot over that copy. More frequent passes would only have shortened the race. Now both rules ask the state machine too (`StandInKeeper` in `replica/remains.go`): a replica that has
+The same node would have taken a Raft snapshot over that copy. More frequent passes would only have shortened the race. Now both rules ask the state machine too (`StandInKeeper` in `replica/stand_ins.go`): a replica that has
 moved away stays while the leader may have stand-ins, and no replica takes a snapshot with a stand-in for a record that it has.
 
 ## The exact merge

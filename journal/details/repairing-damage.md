@@ -9,7 +9,7 @@ Repair never destroys: a node gives up nothing that it holds until a whole repla
 - The store keeps its index twice, and the index has each value's checksum. A value that cannot be read is fetched by its key and checksum from any
   other replica, in either region, with no leader (`replica/repair.go`). Meanwhile a read of it goes to another replica.
 - A replica that has lost both its manifests makes them again from the footers of its segments (`segments/footer.go`).
-- A value that no store has is put together from what is left of it on each replica (`replica/remains.go`), and from the same document wherever else it lies: a Raft log,
+- A value that no store has is put together from what is left of it on each replica (`replica/repair/combine.go`), and from the same document wherever else it lies: a Raft log,
   even an erased one, the outbox or the record (`replica/rebuild.go`, `shard/rebuild`). The checksum says whether the result is right.
 - A store is not known to be sound until it has been **scrubbed**, which follows every start and any new damage (`segments/scrub.go`). Until then its node reuses no file of its Raft log, unless the disk
   goes on filling after writes are refused, and none of its leaders lets a replaced node erase a replica.

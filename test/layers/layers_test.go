@@ -45,6 +45,7 @@ var rows = [][]string{
 	{"core/region/lease"},
 	{"core/region/directory"},
 	{"core/raft/replica"},
+	{"core/raft/replica/repair"},
 	{"core/raft/wal", "core/raft/replica/peers"},
 	{"core/raft/replica/replicapb", "core/raft/replica/succession", "core/raft/replica/folder"},
 	{"core/storage/compression", "core/call", "core/raft/admission"},

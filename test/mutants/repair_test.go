@@ -196,7 +196,7 @@ var repairMutants = []mutant{
 	},
 	{
 		"repair: call a store sound before it has been scrubbed",
-		[]edit{{"raft/replica/remains.go", "rr.keys.Unchecked() || ", ""}},
+		[]edit{{"raft/replica/stand_ins.go", "rr.keys.Unchecked() || ", ""}},
 		catcher{"internal/core/raft/replica", "TestAReplacedNodeKeepsItsReplicaUntilItsLeaderHasBeenScrubbed"},
 	},
 	{
@@ -276,7 +276,7 @@ var repairMutants = []mutant{
 	},
 	{
 		"repair: merge checkpoints of different indexes",
-		[]edit{{"raft/replica/merge.go", "a.Index == b.Index && a.Term == b.Term && ", ""}, {"raft/replica/merge.go", " && bytes.Equal(a.Summary, b.Summary)", " && !bytes.Equal(a.Summary, nil)"}},
+		[]edit{{"raft/replica/repair/merge.go", "a.Index == b.Index && a.Term == b.Term && ", ""}, {"raft/replica/repair/merge.go", " && bytes.Equal(a.Summary, b.Summary)", " && !bytes.Equal(a.Summary, nil)"}},
 		catcher{"test/stories/damage", "TestAReplicaAdvancesToAnothersCheckpointBeforeTheyMerge"},
 	},
 	{
@@ -296,7 +296,7 @@ var repairMutants = []mutant{
 	},
 	{
 		"repair: leave the holes of one replica unfilled",
-		[]edit{{"raft/replica/reassemble.go", "s.donor+1 < len(r.donors)", "false"}},
+		[]edit{{"raft/replica/repair/reassembly.go", "s.donor+1 < len(r.donors)", "false"}},
 		catcher{"test/stories/damage", "TestThreeIndexesThatAreDamagedInDifferentPagesLoseNoWrite"},
 	},
 	{

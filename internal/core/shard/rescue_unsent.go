@@ -5,6 +5,7 @@ import (
 
 	"tidewell.dev/homeport/internal/codec"
 	"tidewell.dev/homeport/internal/core/raft/replica"
+	"tidewell.dev/homeport/internal/core/raft/replica/repair"
 	"tidewell.dev/homeport/internal/core/shard/keyspace"
 	"tidewell.dev/homeport/internal/core/shard/ownership"
 	"tidewell.dev/homeport/internal/core/shard/reads"
@@ -39,7 +40,7 @@ type unsentEntries struct {
 
 // Unsent returns the check for what some replicas' checkpoints had and the peer shard lacks. Each summary is the shard
 // state of one checkpoint.
-func Unsent(id replica.GroupID, peer *ownership.ShardState, summaries []*ownership.ShardState) replica.Checklist {
+func Unsent(id replica.GroupID, peer *ownership.ShardState, summaries []*ownership.ShardState) repair.Checklist {
 	u := &unsentEntries{Keys: keyspace.Keys{Prefix: id.Prefix()}, missing: map[schema.Table]*reads.OffsetRange{}}
 	u.entrusted = codec.Encode(ownership.Entrust(peer, summaries))
 	u.holdings = codec.Encode(&ownership.ShardState{Region: peer.Region.Other(), Outbox: peer.Inbox, Inbox: peer.Outbox})

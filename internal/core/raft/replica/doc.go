@@ -20,8 +20,8 @@
 // crash a state machine loads an older state and applies again. Segments of the log are given up once
 // checkpoints have passed them (retire.go) and followers no longer need them (retain.go).
 // Snapshots are streamed into tables that replace a replica in one step, if there is room (snapshot_room.go).
-// A damaged replica is kept and mended (repair.go, hold.go, gap.go), and entries that leave
-// a log stay on the disk until it is sound (kept.go, rescue.go). A write that fails ends the
+// A damaged replica is kept and mended (package repair, hold.go, gap.go), and entries that
+// leave a log stay on the disk until it is sound (kept.go, rescue.go). A write that fails ends the
 // process; some room is held back, so that it can start again on a full disk (folder/reserve.go).
 //
 // # Time

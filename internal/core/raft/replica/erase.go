@@ -276,7 +276,7 @@ func (er *eraser) replaceKeysBy(next successor, applied *replicapb.Applied) {
 		er.log.head.Abandoned = false
 		er.checker.forget()
 		er.holder.holding = holding{spoiled: true, shown: er.holder.shown}
-		er.repairer.repair.indexDamaged = false
+		er.repairer.progress.IndexDamaged = false
 		er.applied, er.checkpointer.sealed.applied, er.checkpointer.saved = applied, applied, applied.Index
 		er.log.head.Commit = max(er.log.head.Commit, applied.Index) // another replica may have known more to be committed
 		er.log.saveHead()

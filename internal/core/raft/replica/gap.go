@@ -7,6 +7,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"tidewell.dev/homeport/internal/codec"
+	"tidewell.dev/homeport/internal/core/raft/replica/repair"
 	"tidewell.dev/homeport/internal/core/raft/replica/replicapb"
 	"tidewell.dev/homeport/internal/core/raft/wal"
 	"tidewell.dev/homeport/internal/machine"
@@ -84,7 +85,7 @@ func (lm *logMender) fillGap() {
 		}
 		request.TailIndex, request.Tail = tailOf(f)
 		request.TermBefore, request.TailTermBefore = f.TermBefore, f.TermFollowedBy(request.TailIndex)
-		h.gaps.Ask(h.peer(node).Address(), request, h.m.Now().Add(repairWait), func(reply *replicapb.GapReply) {
+		h.gaps.Ask(h.peer(node).Address(), request, h.m.Now().Add(repair.AnswerWait), func(reply *replicapb.GapReply) {
 			s.busy = false
 			if reply != nil && !h.closed && !lm.eraser.erasing {
 				lm.receiveGap(node, f, reply)
@@ -284,7 +285,7 @@ func leadingUpTo(fragments []*wal.Fragment, gap *replicapb.GapRequest) (found []
 			continue
 		}
 		first := next.index
-		for size := 0; first > max(f.First, after+1) && size < repairBytes; first-- {
+		for size := 0; first > max(f.First, after+1) && size < repair.ReplyBytes; first-- {
 			size += int(f.Slots[first-1-f.First].At.Size)
 		}
 		f, _ = f.Split(next.index)

@@ -10,7 +10,7 @@ import "slices"
 
 // StuckWith returns the summaries of the group's replicas, if all of them were found stuck and none has got further
 // since.
-func (g *Group) StuckWith() [][]byte { return g.repairer.repair.stuckWith }
+func (g *Group) StuckWith() [][]byte { return g.repairer.remedy.stuckWith }
 
 // GiveUp erases the replica on that word.
 func (g *Group) GiveUp() {
@@ -20,15 +20,15 @@ func (g *Group) GiveUp() {
 // noteStuck keeps StuckWith. That outlasts each new attempt at a merge, so that an operator's word finds every replica
 // ready for it.
 func (round *repairRound) noteStuck() {
-	g, r := round.group, &round.group.repairer.repair
+	g, r := round.group, &round.group.repairer.remedy
 	mayBeSound := func(node string) bool {
-		reply := round.replies[node]
+		reply := round.Replies[node]
 		return reply == nil || !reply.Held && !reply.IndexDamaged
 	}
 	if round.noneCanGoOn() {
 		r.stuckWith = nil
 		for _, d := range round.donors() {
-			r.stuckWith = append(r.stuckWith, d.summary())
+			r.stuckWith = append(r.stuckWith, d.LastSummary())
 		}
 	} else if slices.ContainsFunc(g.repairer.fellows(), mayBeSound) {
 		r.stuckWith = nil
@@ -38,7 +38,7 @@ func (round *repairRound) noteStuck() {
 // awaited returns the nodes that are down while the replica is held. Neither a void nor a reassembly can do without
 // them.
 func (rr *repairer) awaited() []string {
-	if rr.holder.held == nil || rr.eraser.abandoned() || rr.repair.source != "" {
+	if rr.holder.held == nil || rr.eraser.abandoned() || rr.remedy.source != "" {
 		return nil
 	}
 	return slices.DeleteFunc(rr.fellows(), rr.host.Up)

@@ -94,6 +94,7 @@ func (h *Host) openGroup(c storedReplica) *Group {
 	g := &Group{host: h, id: c.log.id, log: c.log, applied: c.applied}
 	g.connectParts()
 	g.keys = h.store.Space(g.id.space())
+	g.repairer.store = g.repairStore()
 	g.checkpointer.sealed = checkpoint{g.applied, h.now}
 	g.checkpointer.saved = g.applied.Index
 	g.verifier.suspect()

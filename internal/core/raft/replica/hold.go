@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"tidewell.dev/homeport/internal/core/raft/replica/repair"
 	"tidewell.dev/homeport/internal/core/raft/replica/replicapb"
 	"tidewell.dev/homeport/internal/core/raft/wal"
 	"tidewell.dev/homeport/internal/core/storage/engine"
@@ -64,7 +65,7 @@ func (hd *holder) hold(cause error) {
 	hd.held = cause
 	hd.spoiled = true
 	hd.stopAt = 0
-	hd.repairer.repair.at, hd.repairer.repair.pause = 0, 0
+	hd.repairer.progress.Hurry()
 	hd.publish()
 }
 
@@ -75,7 +76,7 @@ func (hd *holder) serving() bool {
 }
 
 // wantsSnapshot reports whether the replica would take one even though its log reaches that far.
-func (hd *holder) wantsSnapshot() bool { return hd.held != nil && hd.repairer.repair.source != "" }
+func (hd *holder) wantsSnapshot() bool { return hd.held != nil && hd.repairer.remedy.source != "" }
 
 func (hd *holder) excused() bool {
 	return hd.held != nil && findVoid(hd.log.committedVoids(), hd.failedOn) >= 0
@@ -95,7 +96,7 @@ func (hd *holder) backlogged() bool {
 func (hd *holder) resume(left []*engine.Damage) bool {
 	cause, _ := errors.AsType[*engine.Damage](hd.held)
 	if cause == nil || hd.spoiled || hd.stateless || hd.boundByPromise() ||
-		slices.ContainsFunc(left, sameKey(cause)) && !hd.excused() {
+		slices.ContainsFunc(left, repair.SameKey(cause)) && !hd.excused() {
 		return false
 	}
 	hd.logger().Info("the replica goes on from its last checkpoint", "index", hd.checkpointer.sealed.applied.Index)
@@ -181,7 +182,7 @@ func (hd *holder) distrustLog() {
 func (hd *holder) yieldToSource() {
 	if hd.wantsSnapshot() && hd.host.now%(second/4) == 0 {
 		hd.node.TransferLeader(raftID(hd.host.name)) // calls off the last try, whose message may have been lost
-		hd.node.TransferLeader(raftID(hd.repairer.repair.source))
+		hd.node.TransferLeader(raftID(hd.repairer.remedy.source))
 		hd.pipeline.touch()
 	}
 }

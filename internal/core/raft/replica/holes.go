@@ -1,65 +1,20 @@
 package replica
 
 import (
-	"bytes"
-
-	"tidewell.dev/homeport/internal/codec"
-	"tidewell.dev/homeport/internal/core/raft/replica/replicapb"
-	"tidewell.dev/homeport/internal/core/storage/engine"
+	"tidewell.dev/homeport/internal/core/raft/replica/repair"
 )
 
 // holesKey sorts after all the keys of the state machine, and travels with them in a snapshot.
 func (id GroupID) holesKey() []byte { return append(id.Prefix(), 0xff) }
 
-// Holes says where a reassembled state may be wrong: keys there may be missing, or be of another age than the rest.
-type Holes struct {
-	Ranges []engine.Range
-	// Everywhere says that the log may not be the one that follows this state.
-	Everywhere bool
-	// Skipping is for Load or Apply to set, once the state machine skips all further proposals. They then go to its
-	// ledger (rescue.go).
-	Skipping bool
-	// Entrusted is what the Checklist returned.
-	Entrusted []byte
-}
-
-// extentsOf returns those of a checkpoint, within a range. One that cannot be told has none.
-func extentsOf(saved *replicapb.Applied, keys engine.Range) (within []*replicapb.Extent) {
-	all := saved.GetExtents()
-	if saved != nil && !saved.Reassembled {
-		all = []*replicapb.Extent{{Start: keys.Start, End: keys.End, Summary: saved.Summary}}
-	}
-	for _, e := range all {
-		if start, end := max(string(e.Start), string(keys.Start)), min(string(e.End), string(keys.End)); start < end {
-			within = append(within, &replicapb.Extent{
-				Start: []byte(start), End: []byte(end), Summary: bytes.Clone(e.Summary),
-			})
-		}
-	}
-	return within
-}
-
 // Holes returns nil unless the keys were reassembled and the marker is still to come. It is for StateMachine.Load, and
 // blocks.
-func (g *Group) Holes() (*Holes, error) {
+func (g *Group) Holes() (*repair.Holes, error) {
 	value, err := g.keys.Get(g.id.holesKey())
 	g.repairer.holes = nil
 	if value == nil || err != nil {
 		return nil, err
 	}
-	d := codec.Decoder{Rest: value[1:]}
-	holes := &Holes{Everywhere: value[0] != 0, Entrusted: d.Bytes()}
-	for len(d.Rest) > 0 {
-		holes.Ranges = append(holes.Ranges, engine.Range{Start: d.Bytes(), End: d.Bytes()})
-	}
-	g.repairer.holes = holes
-	return holes, nil
-}
-
-func (h *Holes) encode() []byte {
-	b := codec.AppendBytes([]byte{byte(flagIf(h.Everywhere, 1))}, h.Entrusted)
-	for _, r := range h.Ranges {
-		b = codec.AppendBytes(codec.AppendBytes(b, r.Start), r.End)
-	}
-	return b
+	g.repairer.holes = repair.DecodeHoles(value)
+	return g.repairer.holes, nil
 }

@@ -13,6 +13,7 @@ import (
 	"tidewell.dev/homeport/internal/core/health"
 	"tidewell.dev/homeport/internal/core/raft/replica/folder"
 	"tidewell.dev/homeport/internal/core/raft/replica/peers"
+	"tidewell.dev/homeport/internal/core/raft/replica/repair"
 	"tidewell.dev/homeport/internal/core/raft/replica/replicapb"
 	"tidewell.dev/homeport/internal/core/raft/wal"
 	"tidewell.dev/homeport/internal/core/rota"
@@ -56,7 +57,7 @@ type Config struct {
 	// CanReseed, if set, reports whether the other region is within reach, and has all that a replica with this summary can no longer hand over. See reassemble.go.
 	CanReseed func(_ GroupID, summary []byte) bool
 	// Unsent must be set with CanReseed, and follows that. It lists what replicas with these summaries had, and the other region lacks.
-	Unsent func(_ GroupID, summaries [][]byte) Checklist
+	Unsent func(_ GroupID, summaries [][]byte) repair.Checklist
 	// Labelled, if set, names the keys of a shard whose values an Auditor must be able to find without the index. See unindexed.go.
 	Labelled func(id GroupID, key []byte) bool
 	// ContentBytes is engine.Config.ContentBytes.
@@ -307,7 +308,7 @@ func (g *Group) describe() ReplicaReport {
 	return ReplicaReport{
 		ID: g.id, Status: g.status, Behind: g.Behind(),
 		Voters: slices.Clone(membership.GetVoters()), Settled: g.replicator.settled(),
-		Damaged: g.repairer.repair.damaged, Held: g.holder.held != nil && !g.eraser.abandoned() && !g.log.head.Diverged,
+		Damaged: g.repairer.progress.Damaged, Held: g.holder.held != nil && !g.eraser.abandoned() && !g.log.head.Diverged,
 		Differs: g.Differs(), Awaited: g.repairer.awaited(), Lost: g.LostValues(),
 		Unfiled: g.hasUnfiled(), Stuck: cmp.Or(g.eraser.failure, g.logMender.filing.failure),
 	}

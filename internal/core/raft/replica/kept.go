@@ -133,7 +133,7 @@ func (lm *logMender) tendKept() {
 	if len(l.head.Kept) == 0 && len(lm.host.unfiled[lm.id]) == 0 || !lm.status.Ready || !lm.rescued(lm.status.Leader) {
 		return
 	}
-	sought := max(lm.repairer.repair.damaged, lm.keys.DamageCount())
+	sought := max(lm.repairer.progress.Damaged, lm.keys.DamageCount())
 	if lm.purger.purging != nil { // The entries have been searched for those, and must not keep a deleted tenant's.
 		sought -= lm.writtenOffCount()
 	}

@@ -32,7 +32,7 @@ type lastCopies map[string]*engine.Damage
 // memory. It blocks.
 func (l lastCopies) write(rr *repairer, to *segments.Builder) error {
 	for _, key := range slices.Sorted(maps.Keys(l)) {
-		value := rr.recall(l[key].Key, l[key].Checksum)
+		value := rr.store.Recall(l[key].Key, l[key].Checksum)
 		if value == nil {
 			return errMayHold
 		}

@@ -1,21 +1,19 @@
 package replica
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"slices"
 
 	"tidewell.dev/homeport/internal/codec"
+	"tidewell.dev/homeport/internal/core/raft/replica/repair"
 	"tidewell.dev/homeport/internal/core/raft/replica/replicapb"
+	"tidewell.dev/homeport/internal/core/storage/engine"
 	"tidewell.dev/homeport/internal/core/storage/segments"
 )
 
-// If every replica has lost some page of its index, none can send a snapshot, though each page may be sound on two of
-// them. Replicas that have applied the same entries hold the same state. So a replica mends itself from checkpoints at
-// the same index: it copies its own until that cannot be read, then another's until that cannot, and so on. The result
-// is whole and exact, and so needs no leader and no agreement. It takes the place of the replica's keys, and the others
-// get it as a snapshot.
+// A replica whose index is damaged, and which nobody can send a snapshot, merges its checkpoint with those of others
+// (repair.Merge). This file finds checkpoints that can be merged, and installs the result.
 //
 // Checkpoints at different indexes are never mixed, since nothing says whether a page changed between them. The replica
 // that is behind first applies its log up to the other's index, and makes a checkpoint there. If one of those entries
@@ -30,40 +28,22 @@ const (
 	mostFutileMerges = 4
 )
 
-// merge is a replica's replica in the making.
+// merge is one that is under way, with the keys that it is making.
 type merge struct {
+	*repair.Merge
 	group   *Group
-	applied *replicapb.Applied
 	builder *segments.Builder
-	// donors have a checkpoint at that index. The first is the one that is being read.
-	donors []string
-	// last is the last key that was copied, and failed counts the donors that could read nothing after it.
-	last   []byte
-	failed int
-	// clearUntil is the furthest point before which some donor is known to have no more keys, and skippedTo is set once
-	// they go on from there.
-	clearUntil, skippedTo []byte
-	// switched says that the last key came from another donor.
-	switched bool
-	done     bool
-}
-
-// sameState reports whether two replicas have applied the same entries of the same history, and skipped the same
-// proposals.
-func sameState(a, b *replicapb.Applied) bool {
-	return b != nil && a.Index == b.Index && a.Term == b.Term && a.Marker == nil && b.Marker == nil &&
-		slices.Equal(a.Lineage, b.Lineage) && slices.Equal(a.Heeded, b.Heeded) && bytes.Equal(a.Summary, b.Summary)
 }
 
 // mergeOrAdvance reports whether a merge, or the way to another replica's checkpoint, is under way.
 func (round *repairRound) mergeOrAdvance() bool {
 	g := round.group
-	r := &round.group.repairer.repair
+	r := &round.group.repairer.remedy
 	own := round.saved
 	if g.repairer.merging() {
 		return true
 	}
-	if !r.indexDamaged || g.holder.stateless || own == nil || own.Marker != nil || g.repairer.reassembly != nil ||
+	if !g.repairer.progress.IndexDamaged || g.holder.stateless || own == nil || own.Marker != nil || g.repairer.reassembly != nil ||
 		g.holder.boundByPromise() ||
 		g.host.now < r.mergeAt || g.repairer.troubledSince == 0 || g.host.now-g.repairer.troubledSince < mergeAfter {
 		return false
@@ -71,9 +51,9 @@ func (round *repairRound) mergeOrAdvance() bool {
 	var level []string
 	var ahead []uint64
 	for _, node := range g.repairer.fellows() {
-		switch reply := round.replies[node]; {
+		switch reply := round.Replies[node]; {
 		case reply.GetSaved() == nil || reply.Abandoned:
-		case sameState(own, reply.Saved):
+		case repair.SameState(own, reply.Saved):
 			level = append(level, node)
 		case round.mayStopAt(reply.Saved.Index) && g.log.holds(position{reply.Saved.Term, reply.Saved.Index}) &&
 			(reply.Held || g.holder.held != nil):
@@ -109,7 +89,7 @@ func (round *repairRound) mayStopAt(index uint64) bool {
 func (rr *repairer) merging() bool { return rr.merge != nil || rr.holder.stopAt != 0 }
 
 // mayTry reports whether an attempt has not been made lately, and notes it.
-func (r *repair) mayTry(now ticks, attempt string) bool {
+func (r *remedy) mayTry(now ticks, attempt string) bool {
 	if at, tried := r.tried[attempt]; tried && now-at < copyAgainAfter {
 		return false
 	}
@@ -140,7 +120,8 @@ func (rr *repairer) checkpointIfAdvanced() {
 		rr.checkpointer.seal()
 		rr.host.awaitSaved([]*Group{rr.Group}, func() {
 			if rr.holder.stopAt == index {
-				rr.holder.stopAt, rr.repair.at = 0, 0
+				rr.holder.stopAt = 0
+				rr.progress.EndPause()
 				rr.publish()
 				rr.applier.applySoon()
 				rr.host.turnSoon()
@@ -151,8 +132,17 @@ func (rr *repairer) checkpointIfAdvanced() {
 
 func (rr *repairer) mergeWith(others []string, at *replicapb.Applied) {
 	rr.logger().Warn("no replica can send a snapshot; merging checkpoints", "with", others, "index", at.Index)
-	m := &merge{
-		group: rr.Group, applied: at, builder: rr.keys.NewBuilder(), donors: append([]string{rr.host.name}, others...),
+	id, config := rr.id, &rr.host.config
+	m := &merge{group: rr.Group, builder: rr.keys.NewBuilder()}
+	m.Merge = &repair.Merge{
+		Applied: at, Keys: engine.Range{Start: id.Prefix(), End: id.prefixEnd()},
+		Donors: append([]string{rr.host.name}, others...), To: m.builder,
+	}
+	if config.Splice != nil && id != DirectoryGroup {
+		m.Splice = func(previous, key, value []byte) []byte { return config.Splice(id, previous, key, value) }
+	}
+	if config.Adjoins != nil && id != DirectoryGroup {
+		m.Adjoins = func(previous, from, key, value []byte) bool { return config.Adjoins(id, previous, from, key, value) }
 	}
 	rr.merge = m
 	rr.host.offLoop(func() error {
@@ -167,16 +157,11 @@ func (m *merge) next(err error) {
 	switch {
 	case err != nil || !m.stillWanted():
 		m.abort(err)
-	case m.done:
+	case m.Done():
 		g.whenIdle(m.install)
 	default:
-		request := &replicapb.PieceRequest{Start: g.id.Prefix(), End: g.id.prefixEnd()}
-		if m.skippedTo != nil {
-			request.Start = m.skippedTo
-		} else if m.last != nil {
-			request.Start = after(m.last)
-		}
-		g.repairer.askForPiece(m.donors[0], request, func(reply *replicapb.RepairReply) {
+		donor, request := m.Next()
+		g.repairer.askForPiece(donor, request, func(reply *replicapb.RepairReply) {
 			h.offLoop(func() error { return m.take(reply) }, m.next)
 		})
 	}
@@ -185,65 +170,29 @@ func (m *merge) next(err error) {
 // stillWanted reports whether the checkpoint that is being copied is still the replica's own, which its log follows.
 func (m *merge) stillWanted() bool {
 	g := m.group
-	return !g.eraser.erasing && !g.snapshotter.installing && !g.holder.stateless && g.repairer.repair.indexDamaged &&
+	return !g.eraser.erasing && !g.snapshotter.installing && !g.holder.stateless && g.repairer.progress.IndexDamaged &&
 		!g.holder.boundByPromise() &&
-		g.checkpointer.saved == m.applied.Index && g.log.holds(position{m.applied.Term, m.applied.Index})
+		g.checkpointer.saved == m.Applied.Index && g.log.holds(position{m.Applied.Term, m.Applied.Index})
 }
 
-var errLostEverywhere = errors.New("some keys cannot be read in any checkpoint at that index")
-
-// take replicas a piece, and turns to the next donor if that ends at damage. It blocks.
-//
-// A donor takes over right after the last key that was copied. So each key is either copied, or is known not to exist.
-//
-// Say one replica has lost a page, and another the next. The second gives the first page's last key, and then neither
-// can read on: the point just after that key still lies in the first page. But the second has seen that page end, so
-// they go on from the start of the next.
+// take writes a piece, and ends the new keys after the last. It blocks.
 func (m *merge) take(reply *replicapb.RepairReply) error {
-	g, piece := m.group, reply.GetPiece()
-	if piece == nil || !sameState(m.applied, reply.Saved) {
-		return errDonorChanged
+	if err := m.Take(reply); err != nil {
+		return err
 	}
-	for d := (codec.Decoder{Rest: piece.Pairs}); len(d.Rest) > 0; {
-		key, value := d.Bytes(), d.Bytes()
-		if adjoins := g.host.config.Adjoins; m.skippedTo != nil && adjoins != nil && g.id != DirectoryGroup &&
-			!adjoins(g.id, m.last, m.skippedTo, key, value) {
-			return errLostEverywhere
-		}
-		if splice := g.host.config.Splice; m.switched && splice != nil && g.id != DirectoryGroup {
-			value = splice(g.id, m.last, key, value)
-		}
-		m.builder.Set(key, value)
-		m.last = key
-		m.failed = 0
-		m.switched = false
-		m.clearUntil = nil
-		m.skippedTo = nil
-	}
-	switch {
-	case len(piece.HoleStart) > 0:
-		if bytes.Compare(piece.PageStart, piece.HoleStart) > 0 && bytes.Compare(piece.PageStart, m.clearUntil) > 0 {
-			m.clearUntil = bytes.Clone(piece.PageStart)
-		}
-		m.failed++
-		if m.failed == len(m.donors) {
-			if m.clearUntil == nil {
-				return errLostEverywhere
-			}
-			m.failed = 0
-			m.skippedTo = m.clearUntil
-			m.clearUntil = nil
-		}
-		m.donors, m.switched = append(m.donors[1:], m.donors[0]), true
-	case len(piece.Next) == 0:
-		m.done = true
-		if err := g.repairer.carryLastCopies(m.builder); err != nil {
-			return err
-		}
-		m.builder.Set(g.id.spareAppliedKey(), codec.Encode(m.applied))
-		return m.builder.Finish()
+	if m.Done() {
+		return m.group.repairer.finishKeys(m.builder, m.Applied)
 	}
 	return m.builder.Pause()
+}
+
+// finishKeys adds what follows the state in merged or reassembled keys. It blocks.
+func (rr *repairer) finishKeys(builder *segments.Builder, applied *replicapb.Applied) error {
+	if err := rr.carryLastCopies(builder); err != nil {
+		return err
+	}
+	builder.Set(rr.id.spareAppliedKey(), codec.Encode(applied))
+	return builder.Finish()
 }
 
 func (m *merge) install() {
@@ -252,21 +201,21 @@ func (m *merge) install() {
 		m.abort(nil)
 		return
 	}
-	g.logger().Info("the merged checkpoint is whole", "index", m.applied.Index)
+	g.logger().Info("the merged checkpoint is whole", "index", m.Applied.Index)
 	g.holder.shown = max(g.holder.shown, g.applied.Index)
-	g.eraser.replaceKeys(m.builder, m.applied)
+	g.eraser.replaceKeys(m.builder, m.Applied)
 }
 
 func (m *merge) abort(cause error) {
 	g := m.group
 	g.logger().Warn("gave up merging checkpoints, for now", "error", cause)
 	g.repairer.merge = nil
-	if errors.Is(cause, errLostEverywhere) {
+	if errors.Is(cause, repair.ErrLostEverywhere) {
 		m.noteFutile()
 	}
-	for attempt := range g.repairer.repair.tried {
+	for attempt := range g.repairer.remedy.tried {
 		// A replica may take longer than the pause, and no reassembly begins during one.
-		g.repairer.repair.tried[attempt] = g.host.now
+		g.repairer.remedy.tried[attempt] = g.host.now
 	}
 	g.host.discard(m.builder)
 }
@@ -274,9 +223,9 @@ func (m *merge) abort(cause error) {
 // noteFutile pauses the merges at any index, since a lost page stays lost in later checkpoints. Otherwise replicas that
 // still serve would meet at one new index after another, and would never all be stuck at once, as a reassembly needs.
 func (m *merge) noteFutile() {
-	g, r := m.group, &m.group.repairer.repair
+	g, r := m.group, &m.group.repairer.remedy
 	r.futileMerges++
-	if r.futileMerges >= mostFutileMerges || len(m.donors) > len(g.repairer.fellows()) {
+	if r.futileMerges >= mostFutileMerges || len(m.Donors) > len(g.repairer.fellows()) {
 		r.futileMerges, r.mergeAt = 0, g.host.now+copyAgainAfter
 	}
 }

@@ -2,15 +2,12 @@ package replica
 
 import (
 	"bytes"
-	"cmp"
 	"encoding/binary"
-	"errors"
 	"fmt"
-	"maps"
-	"math"
 	"slices"
 
 	"tidewell.dev/homeport/internal/codec"
+	"tidewell.dev/homeport/internal/core/raft/replica/repair"
 	"tidewell.dev/homeport/internal/core/raft/replica/replicapb"
 	"tidewell.dev/homeport/internal/core/raft/wal"
 	"tidewell.dev/homeport/internal/core/storage/engine"
@@ -25,8 +22,8 @@ import (
 // That region lacks the group's last writes, so the group does not simply start empty. Its leader reassembles a state:
 //
 //  1. It copies one replica's last checkpoint. Where that cannot be read, it notes a hole and takes what the next
-//     replica has there.
-//  2. It appends a marker to the log, and replaces its own keys with the replica. The others get that as a snapshot.
+//     replica has there (repair.Reassembly).
+//  2. It appends a marker to the log, and replaces its own keys with the copy. The others get that as a snapshot.
 //  3. Each applies the log from the checkpoint to the marker. The state machine knows the holes, and does without them.
 //  4. The marker tells the state machine that its state is fit only to be handed over. A shard then gives way to the
 //     other region, has its unsent writes filed in the ledger, and is re-seeded (shard/apply/damage_reassembled.go).
@@ -46,7 +43,6 @@ const (
 	stuckAfter = 20 * second
 	// copyAgainAfter follows a copy of all the keys that was in vain.
 	copyAgainAfter = 60 * second
-	pieceBytes     = 512 << 10
 	// unindexedFolder gets the leader's segments if it has lost both manifests. No node can read them, but they may
 	// have documents that are nowhere else.
 	unindexedFolder = "copies/unindexed"
@@ -86,8 +82,8 @@ func (rr *repairer) keepSkipped() {
 
 // noteTrouble keeps the time since which the replica has been of no use as the source of a snapshot.
 func (rr *repairer) noteTrouble() {
-	if rr.status.Ready && !rr.repair.indexDamaged || rr.applied.Marker != nil && rr.holder.held == nil {
-		rr.troubledSince, rr.repair.stuckWith = 0, nil
+	if rr.status.Ready && !rr.progress.IndexDamaged || rr.applied.Marker != nil && rr.holder.held == nil {
+		rr.troubledSince, rr.remedy.stuckWith = 0, nil
 	} else if rr.troubledSince == 0 {
 		rr.troubledSince = rr.host.now
 	} else if rr.stuck() {
@@ -103,58 +99,30 @@ func (rr *repairer) stuck() bool {
 		!slices.ContainsFunc(rr.keys.Damage(), mayPass)
 }
 
-// reassembly is a leader's replica in the making.
+// reassembly is one that is under way at a leader, with the keys that it is making.
 type reassembly struct {
-	group *Group
-	// donors are in order of preference. The first gives the checkpoint.
-	donors  []donor
-	applied *replicapb.Applied
+	*repair.Reassembly
+	group   *Group
 	builder *segments.Builder
-	// todo is a stack, with the lowest keys on top.
-	todo []stretch
-	// overruns are pairs from beyond a stretch, which wait for their place in the order.
-	overruns map[string][]byte
-	holes    Holes
-	unsent   Checklist
-}
-
-// donor is a replica, with its last checkpoint if it can tell which that is.
-type donor struct {
-	node string
-	*replicapb.RepairReply
-}
-
-func (d donor) summary() []byte {
-	if d.Saved != nil {
-		return d.Saved.Summary
-	}
-	return d.Summary
-}
-
-// stretch is a range of keys that is to come from one donor.
-type stretch struct {
-	engine.Range
-	donor int
-	// overrun takes one key more. Replicas may group the same items under different keys, and none must fall between
-	// two donors.
-	overrun bool
 }
 
 // allStuck reports whether no member can go on, and the other region can re-seed the group.
 func (round *repairRound) allStuck() bool {
 	g, h := round.group, round.group.host
-	holdsMore := func(d donor) bool { return h.config.CanReseed == nil || !h.config.CanReseed(g.id, d.summary()) }
+	holdsMore := func(d repair.Donor) bool {
+		return h.config.CanReseed == nil || !h.config.CanReseed(g.id, d.LastSummary())
+	}
 	return g.repairer.reassembly == nil && round.noneCanGoOn() && !slices.ContainsFunc(round.donors(), holdsMore)
 }
 
 func (round *repairRound) noneCanGoOn() bool {
 	g := round.group
 	mayGoOn := func(node string) bool {
-		r := round.replies[node]
+		r := round.Replies[node]
 		return !r.GetStuck() && !(r.GetAbandoned() && g.id == DirectoryGroup) ||
 			!r.Held && !r.IndexDamaged && r.AppliedIndex >= g.log.head.BaseIndex
 	}
-	return g.repairer.stuck() && (g.holder.held != nil || g.repairer.repair.indexDamaged) &&
+	return g.repairer.stuck() && (g.holder.held != nil || g.repairer.progress.IndexDamaged) &&
 		!slices.ContainsFunc(g.repairer.fellows(), mayGoOn)
 }
 
@@ -174,63 +142,36 @@ func (round *repairRound) reassemble(left []*engine.Damage) {
 	}
 }
 
-func (round *repairRound) donors() []donor {
+func (round *repairRound) donors() []repair.Donor {
 	g := round.group
-	donors := []donor{{g.host.name, &replicapb.RepairReply{
+	donors := []repair.Donor{{Node: g.host.name, RepairReply: &replicapb.RepairReply{
 		Saved: round.saved, Summary: g.log.state.GetSummary(),
-		IndexDamaged: g.holder.stateless || g.repairer.repair.indexDamaged, Abandoned: g.eraser.abandoned(),
+		IndexDamaged: g.holder.stateless || g.repairer.progress.IndexDamaged, Abandoned: g.eraser.abandoned(),
 	}}}
 	for _, node := range g.repairer.fellows() {
-		if reply := round.replies[node]; g.historian.holdsRestartID(wal.LastRestartID(reply.Saved.GetLineage())) {
+		if reply := round.Replies[node]; g.historian.holdsRestartID(wal.LastRestartID(reply.Saved.GetLineage())) {
 			// or else its keys are a rival's
-			donors = append(donors, donor{node, reply})
+			donors = append(donors, repair.Donor{Node: node, RepairReply: reply})
 		}
 	}
 	return donors
 }
 
-func (rr *repairer) reassembleFrom(donors []donor) {
-	followed := func(d donor) bool { return d.Saved != nil && rr.log.holds(position{d.Saved.Term, d.Saved.Index}) }
-	// A checkpoint that the log follows goes first, and the oldest of those: the log brings all that it lacks, and what
-	// fills its holes is no older than it. Otherwise the newest does. One that cannot be told is not older than its own
-	// log's base.
-	flaws := func(d donor) uint64 {
-		unread := d.Saved == nil && d.IndexDamaged && !d.Abandoned
-		if !followed(d) {
-			return math.MaxUint64 - max(d.Saved.GetIndex(), flagIf(unread, 1<<60))
-		}
-		return flagIf(d.Abandoned, 1<<61) | flagIf(d.IndexDamaged, 1<<60) | d.Saved.Index
+func (rr *repairer) reassembleFrom(donors []repair.Donor) {
+	for i, d := range donors {
+		donors[i].Followed = d.Saved != nil && rr.log.holds(position{d.Saved.Term, d.Saved.Index})
 	}
-	slices.SortStableFunc(donors, func(a, b donor) int { return cmp.Compare(flaws(a), flaws(b)) })
-	base := donors[0]
-	r := &reassembly{
-		group: rr.Group, donors: donors, applied: rr.applied.CloneVT(), builder: rr.keys.NewBuilder(),
-		overruns: map[string][]byte{},
-	}
-	if followed(base) {
-		r.applied = base.Saved.CloneVT()
-	}
-	r.applied.Summary = base.summary()
-	r.applied.Reassembled = true
-	r.applied.Extents = nil
-	r.holes.Everywhere = !followed(base) || base.Abandoned || base.Saved.Marker != nil
-	// The log has all that came after a checkpoint which it follows. Otherwise any replica's may have had the last
-	// entries.
-	summaries := [][]byte{base.summary()}
-	for _, d := range donors[1:] {
-		if !followed(base) && !d.Abandoned {
-			summaries = append(summaries, d.summary())
-		}
-	}
-	r.unsent = rr.host.config.Unsent(rr.id, summaries)
-	r.holes.Entrusted = r.unsent.Entrusted()
-	r.applied.Marker = &replicapb.Position{Term: rr.term(), Index: rr.log.last().index + 1}
-	r.todo = []stretch{{Range: engine.Range{Start: rr.id.Prefix(), End: rr.id.holesKey()}}}
+	r := &reassembly{group: rr.Group, builder: rr.keys.NewBuilder()}
+	keys := engine.Range{Start: rr.id.Prefix(), End: rr.id.holesKey()}
+	r.Reassembly = repair.NewReassembly(donors, rr.applied, keys, r.builder, func(summaries [][]byte) repair.Checklist {
+		return rr.host.config.Unsent(rr.id, summaries)
+	})
+	r.Applied.Marker = &replicapb.Position{Term: rr.term(), Index: rr.log.last().index + 1}
 	rr.reassembly = r
 	rr.logger().Error("no replica can be repaired; putting together what they can read, to hand it to the other region",
-		"from", base.node, "index", r.applied.Index)
+		"from", r.Base(), "index", r.Applied.Index)
 	rr.host.offLoop(func() error {
-		r.builder.Set(rr.id.appliedKey(), codec.Encode(r.applied))
+		r.builder.Set(rr.id.appliedKey(), codec.Encode(r.Applied))
 		return r.builder.Pause()
 	}, r.next)
 }
@@ -238,26 +179,25 @@ func (rr *repairer) reassembleFrom(donors []donor) {
 // next goes on once the last piece has been written.
 func (r *reassembly) next(err error) {
 	g, h := r.group, r.group.host
-	if err != nil || !r.stillWanted() || g.log.last().index+1 != r.applied.Marker.Index {
+	if err != nil || !r.stillWanted() || g.log.last().index+1 != r.Applied.Marker.Index {
 		r.abort(err)
 		return
 	}
-	if len(r.todo) == 0 {
+	if r.Done() {
 		h.offLoop(func() error {
-			r.catchUp(g.id.holesKey())
-			r.builder.Set(g.id.holesKey(), r.holes.encode())
-			if err := g.repairer.carryLastCopies(r.builder); err != nil {
-				return err
-			}
-			r.builder.Set(g.id.spareAppliedKey(), codec.Encode(r.applied))
-			return r.builder.Finish()
-		}, r.mark)
+			r.Finish(g.id.holesKey())
+			return g.repairer.finishKeys(r.builder, r.Applied)
+		}, r.appendMarker)
 		return
 	}
-	s := r.todo[len(r.todo)-1]
-	r.todo = r.todo[:len(r.todo)-1]
-	g.repairer.askForPiece(r.donors[s.donor].node, &replicapb.PieceRequest{Start: s.Start, End: s.End, Overrun: s.overrun}, func(reply *replicapb.RepairReply) {
-		h.offLoop(func() error { return r.take(s, reply) }, r.next)
+	donor, request := r.Next()
+	g.repairer.askForPiece(donor, request, func(reply *replicapb.RepairReply) {
+		h.offLoop(func() error {
+			if err := r.Take(reply); err != nil {
+				return err
+			}
+			return r.builder.Pause()
+		}, r.next)
 	})
 }
 
@@ -273,87 +213,21 @@ func (rr *repairer) askForPiece(node string, piece *replicapb.PieceRequest, take
 		rr.answerPiece(piece, answered)
 	} else {
 		h.repairs.Ask(h.peer(node).Address(), &replicapb.RepairRequest{Group: uint32(rr.id), Piece: piece},
-			h.m.Now().Add(repairWait), answered)
+			h.m.Now().Add(repair.AnswerWait), answered)
 	}
 }
 
 func (r *reassembly) stillWanted() bool {
 	g := r.group
-	return g.lead != nil && g.term() == r.applied.Marker.Term && g.holder.held != nil && !g.holder.spoiled &&
+	return g.lead != nil && g.term() == r.Applied.Marker.Term && g.holder.held != nil && !g.holder.spoiled &&
 		!g.eraser.erasing && !g.snapshotter.installing
 }
 
-var errDonorChanged = errors.New("a replica did not answer, has saved another checkpoint, or has a disk that refuses reads")
-
-// take replicas a piece, and notes what is left of its stretch. It blocks.
-func (r *reassembly) take(s stretch, reply *replicapb.RepairReply) error {
-	piece := reply.GetPiece()
-	if piece == nil || reply.Saved.GetIndex() != r.donors[s.donor].Saved.GetIndex() {
-		return errDonorChanged
-	}
-	for d := (codec.Decoder{Rest: piece.Pairs}); len(d.Rest) > 0; {
-		if key, value := d.Bytes(), d.Bytes(); bytes.Compare(key, s.End) < 0 {
-			r.catchUp(key)
-			r.set(key, value)
-		} else {
-			r.overruns[string(key)] = value
-		}
-	}
-	read := s.Range
-	if len(piece.Next) > 0 && bytes.Compare(piece.Next, s.End) < 0 {
-		r.todo = append(r.todo, stretch{engine.Range{Start: piece.Next, End: s.End}, s.donor, s.overrun})
-		read.End = piece.Next
-	}
-	if hole := (engine.Range{Start: piece.HoleStart, End: piece.Next}); len(hole.Start) > 0 {
-		read.End = hole.Start
-		if bytes.Equal(hole.End, after(hole.Start)) {
-			r.unsent.See(hole.Start, nil)
-		}
-		if s.donor == 0 {
-			r.holes.Ranges = append(r.holes.Ranges, hole)
-		}
-		if s.donor+1 < len(r.donors) {
-			r.todo = append(r.todo, stretch{hole, s.donor + 1, !bytes.Equal(hole.End, after(hole.Start))})
-		}
-	}
-	for _, e := range extentsOf(reply.Saved, read) {
-		all := r.applied.Extents
-		if n := len(all) - 1; n >= 0 && bytes.Equal(all[n].End, e.Start) && bytes.Equal(all[n].Summary, e.Summary) {
-			all[n].End = e.End
-		} else {
-			r.applied.Extents = append(all, e)
-		}
-	}
-	return r.builder.Pause()
-}
-
-func (r *reassembly) set(key, value []byte) {
-	r.builder.Set(key, value)
-	r.unsent.See(key, value)
-}
-
-// catchUp copies the overruns that come before a key. Those are of another checkpoint than their neighbours, so each is
-// a hole.
-func (r *reassembly) catchUp(key []byte) {
-	if len(r.overruns) > 0 {
-		delete(r.overruns, string(key))
-		for _, early := range slices.Sorted(maps.Keys(r.overruns)) {
-			if early < string(key) {
-				r.set([]byte(early), r.overruns[early])
-				r.holes.Ranges = append(r.holes.Ranges, engine.Range{Start: []byte(early), End: after([]byte(early))})
-				delete(r.overruns, early)
-			}
-		}
-	}
-}
-
-func after(key []byte) []byte { return append(slices.Clone(key), 0) }
-
-// mark appends the marker, and installs the replica once Raft has put that in the log.
-func (r *reassembly) mark(err error) {
+// appendMarker does so, and installs the keys once Raft has put that in the log.
+func (r *reassembly) appendMarker(err error) {
 	g := r.group
 	h := r.group.host
-	marker := position{r.applied.Marker.Term, r.applied.Marker.Index}
+	marker := position{r.Applied.Marker.Term, r.Applied.Marker.Index}
 	if err != nil || !r.stillWanted() || g.node.HasReady() || g.log.last().index+1 != marker.index {
 		r.abort(err)
 		return
@@ -363,17 +237,17 @@ func (r *reassembly) mark(err error) {
 	h.m.After(tick, func() {
 		switch {
 		case h.closed:
-		case r.stillWanted() && g.log.holds(marker) && g.log.holds(position{r.applied.Term, r.applied.Index}):
+		case r.stillWanted() && g.log.holds(marker) && g.log.holds(position{r.Applied.Term, r.Applied.Index}):
 			kept := h.folder.Path(fmt.Sprintf("%s/%d-%d", unindexedFolder, g.id, marker.index))
 			r.builder.KeepUnindexedIn(kept)
 			next := successor{keys: r.builder, load: func() { h.noteIfKept(kept) }}
 			if !g.eraser.abandoned() { // Abandoned keys set aside all that they have.
-				next.holdings = r.unsent.Holdings()
+				next.holdings = r.Unsent.Holdings()
 			}
-			if !r.unsent.Complete() {
+			if !r.Unsent.Complete() {
 				g.logger().Error("no index locates some writes that the other region lacks; each replica searches its files for them, and keeps a copy of those")
 			}
-			g.eraser.replaceKeysBy(next, r.applied)
+			g.eraser.replaceKeysBy(next, r.Applied)
 		default:
 			r.abort(nil)
 		}

@@ -6,6 +6,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"tidewell.dev/homeport/internal/core/raft/replica/repair"
 	"tidewell.dev/homeport/internal/core/raft/replica/replicapb"
 	"tidewell.dev/homeport/internal/core/raft/wal"
 	"tidewell.dev/homeport/internal/core/storage/engine"
@@ -23,7 +24,7 @@ import (
 
 // rebuilder returns a function that gives the value for each damage that this replica can make whole, and nil for the
 // others. That function blocks, and may be called once.
-func (rr *repairer) rebuilder() func([]*engine.Damage) [][]byte {
+func (rr *repairer) rebuilder() repair.Rebuilder {
 	rebuild, proposals, files := rr.host.config.Rebuild, rr.proposals(), rr.host.logs.Reader()
 	return func(damage []*engine.Damage) [][]byte {
 		if rebuild == nil || rr.id == DirectoryGroup || len(damage) == 0 {
@@ -73,7 +74,7 @@ func (g *Group) ProposalsThrough(index uint64) iter.Seq[Proposal] {
 func (rr *repairer) answerSearch(request *replicapb.RepairRequest, answer func(*replicapb.RepairReply)) {
 	var damage []*engine.Damage
 	for _, w := range request.Values {
-		damage = append(damage, damageOf(w))
+		damage = append(damage, repair.DamageOf(w))
 	}
 	reply, rebuild := &replicapb.RepairReply{}, rr.rebuilder()
 	rr.host.offLoop(func() error { reply.Values = rebuild(damage); return nil }, func(error) { answer(reply) })
@@ -141,6 +142,7 @@ func (h *Host) holdsLog(groups []*Group) bool {
 
 // mayNeedItsLog reports whether the replica may have damage for which the logs have yet to be searched.
 func (rr *repairer) mayNeedItsLog() bool {
-	r := &rr.repair
-	return !rr.eraser.erasing && !rr.eraser.abandoned() && (rr.keys.Unchecked() || r.damaged > len(r.lost) || rr.keys.DamageCount() > r.damaged)
+	known := rr.progress.Damaged
+	return !rr.eraser.erasing && !rr.eraser.abandoned() &&
+		(rr.keys.Unchecked() || known > len(rr.losses.ByKey()) || rr.keys.DamageCount() > known)
 }

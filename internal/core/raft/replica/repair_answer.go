@@ -1,12 +1,9 @@
 package replica
 
 import (
-	"iter"
-	"slices"
-
+	"tidewell.dev/homeport/internal/core/raft/replica/repair"
 	"tidewell.dev/homeport/internal/core/raft/replica/replicapb"
-	"tidewell.dev/homeport/internal/core/storage"
-	"tidewell.dev/homeport/internal/core/storage/engine"
+	"tidewell.dev/homeport/internal/core/storage/segments"
 	"tidewell.dev/homeport/internal/machine"
 )
 
@@ -36,14 +33,7 @@ func (h *Host) answerRepair(_ machine.Sender, request *replicapb.RepairRequest, 
 	}
 	troubled := g.repairer.troubledSince != 0
 	h.offLoop(func() error {
-		for _, w := range request.Values {
-			value := g.repairer.recall(w.Key, checksumOf(w))
-			if value == nil {
-				value = g.repairer.remains(w.Key, checksumOf(w))
-				reply.Unreadable = reply.Unreadable || g.repairer.unreadable(w.Key, checksumOf(w))
-			}
-			reply.Values = append(reply.Values, value)
-		}
+		g.repairer.store.Answer(request.Values, reply)
 		if troubled {
 			reply.Saved = savedIn(g.id, g.repairer.savedKeys())
 		}
@@ -53,47 +43,27 @@ func (h *Host) answerRepair(_ machine.Sender, request *replicapb.RepairRequest, 
 	}, func(error) { answer(reply) })
 }
 
-// recall returns a value with this checksum that some replica keeps under a key, or nil. It blocks.
-func (rr *repairer) recall(key []byte, sum engine.Checksum) []byte {
-	for value := range rr.keys.Versions(key) {
-		if engine.ChecksumOf(value) == sum {
-			return value
+// answerPiece reads the last checkpoint, and not what has been applied since: the log has that.
+func (rr *repairer) answerPiece(request *replicapb.PieceRequest, answer func(*replicapb.RepairReply)) {
+	reply := &replicapb.RepairReply{}
+	rr.host.offLoop(func() (err error) {
+		view := rr.savedKeys().View()
+		defer view.Close()
+		reply.Saved = savedIn(rr.id, view)
+		reply.Piece, err = repair.ReadPiece(view, request, rr.id.holesKey())
+		return err
+	}, func(err error) {
+		if err != nil {
+			reply.Piece = nil
 		}
-	}
-	if value := rr.recallFrom(rr.keys, key, sum); value != nil {
-		return value
-	}
-	if value, _ := rr.keys.Get(rr.id.lastCopyKey(sum)); engine.ChecksumOf(value) == sum {
-		return value
-	}
-	if state, can := rr.state.(Rememberer); can {
-		if value := state.Remembered(key); engine.ChecksumOf(value) == sum {
-			return value
-		}
-	}
-	return nil
+		answer(reply)
+	})
 }
 
-// Rememberer is a state machine that keeps some of its values in memory, where no damage to a disk reaches them.
-type Rememberer interface {
-	// Remembered returns what a replica of either region may have under a key, or nil. Safe from any goroutine.
-	Remembered(key []byte) []byte
-}
+func (rr *repairer) savedKeys() *segments.Space { return rr.host.store.Engine().Space(rr.id.space()) }
 
-func (rr *repairer) recallFrom(keys storage.Reader, key []byte, sum engine.Checksum) []byte {
-	for value := range rr.candidatesFor(keys, key, sum) {
-		if engine.ChecksumOf(value) == sum {
-			return value
-		}
-	}
-	return nil
-}
-
-// candidatesFor yields what another replica may have under a key, with nil for what cannot be read.
-func (rr *repairer) candidatesFor(keys storage.Reader, key []byte, sum engine.Checksum) iter.Seq[[]byte] {
-	if recall := rr.host.config.Recall; recall != nil && rr.id != DirectoryGroup {
-		return recall(rr.id, keys, key, int(sum.Size))
-	}
-	value, _ := keys.Get(key)
-	return slices.Values([][]byte{value})
+// savedIn returns a checkpoint's applied index, or nil if there is none or it cannot be read. It blocks.
+func savedIn(id GroupID, checkpoint segments.Reader) *replicapb.Applied {
+	applied, _ := readApplied(id, checkpoint)
+	return applied
 }

@@ -69,11 +69,11 @@ func (h *Host) reviewRest(groups []*Group) {
 
 // atEase reports whether a replica has nothing under way but ordinary writes.
 func (g *Group) atEase() bool {
-	ck, repair := &g.checker, &g.repairer.repair
+	ck, progress := &g.checker, &g.repairer.progress
 	serves := g.id != DirectoryGroup && g.node != nil && g.status.Ready && (g.leader != nil || g.status.Leading) &&
 		!g.verifier.unplaced() && g.Current(g.host.m.Now().Add(leastCurrentAtRest)) && !g.elector.fitness.lagging &&
 		!g.busy()
-	mends := repair.busy || repair.damaged > 0 || g.repairer.mayNeedItsLog() || len(g.log.head.Kept) > 0 || g.rescues()
+	mends := progress.Busy || progress.Damaged > 0 || g.repairer.mayNeedItsLog() || len(g.log.head.Kept) > 0 || g.rescues()
 	compares := ck.wantsComparison() || ck.needed || ck.unsureAt != 0 || ck.compared.GetScanning() ||
 		g.lead != nil && (g.lead.comparisons.running || len(g.lead.comparisons.later) > 0)
 	behind := func(node string) bool { return node != g.host.name && g.host.Up(node) && !g.prover.knownCurrent(node) }

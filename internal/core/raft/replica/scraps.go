@@ -3,6 +3,7 @@ package replica
 import (
 	"slices"
 
+	"tidewell.dev/homeport/internal/core/raft/replica/repair"
 	"tidewell.dev/homeport/internal/core/raft/wal"
 )
 
@@ -29,7 +30,7 @@ func entryAmong(own []wal.Scrap, others [][]byte, id GroupID, want position) *wa
 	for _, s := range own {
 		body := s.Body()
 		replicas := slices.DeleteFunc(append([][]byte{body}, others...), func(b []byte) bool { return len(b) != len(body) })
-		f := wal.EntryIn(combine(replicas, s.Matches), id.inLog())
+		f := wal.EntryIn(repair.Combine(replicas, s.Matches), id.inLog())
 		if f != nil && endOf(f) == want {
 			return f
 		}

@@ -196,7 +196,7 @@ func (sn *snapshotter) install(in *incoming) {
 func (sn *snapshotter) installed(in *incoming, loadErr error) {
 	sn.installing = false
 	sn.holder.holding = holding{shown: max(sn.holder.shown, sn.applied.Index), spoiled: true}
-	sn.repairer.repair.source = ""
+	sn.repairer.remedy.source = ""
 	sn.applied = in.offer.Applied
 	sn.checkpointer.sealed = checkpoint{in.offer.Applied, sn.host.now}
 	sn.checkpointer.saved = in.offer.Applied.Index
@@ -217,7 +217,7 @@ func (sn *snapshotter) installed(in *incoming, loadErr error) {
 		sn.verifier.bestLog = at
 		sn.seededIn = in.offer.Term
 	}
-	sn.repairer.cameWrittenOff = in.writtenOff
+	sn.repairer.losses.Inherit(in.writtenOff)
 	sn.holder.loaded(loadErr)
 	sn.logger().Info("installed a snapshot", "from", in.from.Name, "index", at.index)
 	sn.memberKeeper.meetPeers()

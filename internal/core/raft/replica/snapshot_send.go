@@ -9,6 +9,7 @@ import (
 	"go.etcd.io/raft/v3/tracker"
 
 	"tidewell.dev/homeport/internal/codec"
+	"tidewell.dev/homeport/internal/core/raft/replica/repair"
 	"tidewell.dev/homeport/internal/core/raft/replica/replicapb"
 	"tidewell.dev/homeport/internal/core/storage"
 	"tidewell.dev/homeport/internal/core/storage/engine"
@@ -242,11 +243,11 @@ func (sn *snapshotter) readChunk(
 			next = slices.Clone(key)
 			return false
 		case damage != nil:
-			chunk.Damaged = wanted(damage)
+			chunk.Damaged = repair.Wanted(damage)
 		default:
 			pairs = codec.AppendBytes(codec.AppendBytes(pairs, key), value)
 			if lost := sn.repairer.standsInFor(key, value); lost != nil &&
-				sn.repairer.recallFrom(view, lost.Key, lost.Checksum) != nil {
+				sn.repairer.store.RecallFrom(view, lost.Key, lost.Checksum) != nil {
 				chunk.Carried = append(chunk.Carried, slices.Clone(key))
 			}
 		}

@@ -1,24 +1,14 @@
 package replica
 
-import "bytes"
+import (
+	"bytes"
+)
 
 // Summarizer is a state machine that can say in a few bytes what its keys hold. Config.CanReseed and Config.Unsent
 // judge by those. Each checkpoint puts them in the log too, since they are needed just when the keys cannot be read.
 type Summarizer interface {
 	// Summary runs on the loop, after Settle. If it returns nil, the last one stands.
 	Summary() []byte
-}
-
-// Checklist is shown the keys of a reassembled replica, and says whether they include all that must be handed over.
-type Checklist interface {
-	// See takes the keys in order. The value is nil if it is damaged, and a sound copy of that key may follow.
-	See(key, value []byte)
-	Complete() bool
-	// Holdings are the other region's, in the form that an Auditor takes.
-	Holdings() []byte
-	// Entrusted describes what the replica need not have, because the other region has it. The state machine finds it
-	// in Holes.
-	Entrusted() []byte
 }
 
 func (rr *repairer) summarize() {

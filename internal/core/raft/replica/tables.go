@@ -7,6 +7,7 @@ import (
 	"github.com/klauspost/compress/snappy"
 
 	"tidewell.dev/homeport/internal/codec"
+	"tidewell.dev/homeport/internal/core/raft/replica/repair"
 	"tidewell.dev/homeport/internal/core/raft/replica/replicapb"
 	"tidewell.dev/homeport/internal/limits"
 )
@@ -61,8 +62,8 @@ func (in *incoming) write(g *Group, chunk *replicapb.Chunk) error {
 		case value != nil:
 			in.builder.Set(w.Key, value)
 		default:
-			damage := damageOf(w)
-			damage.Remains = g.repairer.remains(w.Key, damage.Checksum)
+			damage := repair.DamageOf(w)
+			damage.Remains = g.repairer.store.Remains(w.Key, damage.Checksum)
 			in.builder.SetDamaged(damage)
 		}
 	}

@@ -12,6 +12,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"tidewell.dev/homeport/internal/core/raft/replica/repair"
 	"tidewell.dev/homeport/internal/core/raft/replica/replicapb"
 	"tidewell.dev/homeport/internal/core/raft/wal"
 	"tidewell.dev/homeport/internal/core/storage"
@@ -154,7 +155,7 @@ func (er *eraser) setAsideOwed(holdings []byte, done func(ok bool)) {
 			saved := savedIn(er.id, er.repairer.savedKeys())
 			old.KeepFiles = func() { keep = true }
 			old.Reassembled = saved.GetMarker() != nil || saved == nil && er.repairer.savedKeys().MayBeMarked()
-			old.Extents = extentsOf(saved, engine.Range{Start: er.id.Prefix(), End: er.id.holesKey()})
+			old.Extents = repair.ExtentsOf(saved, engine.Range{Start: er.id.Prefix(), End: er.id.holesKey()})
 			old.Undated = saved == nil && len(old.Summary) > 0 && !reassembled && !awaitsMarker(er.id, er.repairer.savedKeys())
 			for _, e := range entriesOf(fragments) {
 				order := e.GetIndex() << placeBits

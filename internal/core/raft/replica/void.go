@@ -126,6 +126,14 @@ func (hd *holder) nextEntry() position {
 	return position{hd.term(), hd.log.last().index + 1}
 }
 
+// askForPromise adds the void that a leader has in mind to its question for another replica.
+func (round *repairRound) askForPromise(request *replicapb.RepairRequest) {
+	if at := round.voidAt; at != (position{}) {
+		request.Voidable = round.group.holder.voidable().encode()
+		request.VoidTerm, request.VoidIndex = at.term, at.index
+	}
+}
+
 // proposeVoid does so if every other member has promised, in its present boot, and nothing has changed here since they
 // were asked.
 func (round *repairRound) proposeVoid() {
@@ -134,7 +142,7 @@ func (round *repairRound) proposeVoid() {
 		return
 	}
 	for _, node := range g.repairer.fellows() {
-		if reply := round.replies[node]; proposalIDOf(reply.GetVoidable()) != g.holder.failedOn ||
+		if reply := round.Replies[node]; proposalIDOf(reply.GetVoidable()) != g.holder.failedOn ||
 			reply.BootId != g.host.peer(node).BootID() {
 			return
 		}

@@ -10,7 +10,7 @@ import (
 
 // An entry's record has the same body in every replica's log, and independent damage hits different bytes of it. So a
 // replica that cannot fill a gap sends the bodies of its damaged records, and the asker combines them with its own
-// (replica/remains.go).
+// (replica/repair/combine.go).
 //
 // Only the asker's own checksum judges the result. What passes is therefore a record that this disk once held, and
 // it is used only if it has the index and the term that the first entry after the gap is known to follow.

@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"math"
 
-	"tidewell.dev/homeport/internal/core/raft/replica"
+	"tidewell.dev/homeport/internal/core/raft/replica/repair"
 	"tidewell.dev/homeport/internal/core/shard/cache"
 	"tidewell.dev/homeport/internal/core/shard/keyspace"
 	"tidewell.dev/homeport/internal/core/shard/ownership"
@@ -42,7 +42,7 @@ type Workspace struct {
 
 	ahead lookahead
 
-	holes *replica.Holes // see damage_reassembled.go
+	holes *repair.Holes // see damage_reassembled.go
 
 	auditing bool    // see rescue_owed.go
 	Effects  written // see checksum.go

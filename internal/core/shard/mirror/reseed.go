@@ -6,6 +6,7 @@ import (
 
 	"tidewell.dev/homeport/internal/alarm"
 	"tidewell.dev/homeport/internal/core/raft/replica"
+	"tidewell.dev/homeport/internal/core/raft/replica/repair"
 	"tidewell.dev/homeport/internal/core/shard"
 	"tidewell.dev/homeport/internal/core/shard/mirror/mirrorpb"
 	"tidewell.dev/homeport/internal/core/shard/ownership"
@@ -72,7 +73,7 @@ func (mr *Mirror) CanReseed(id replica.GroupID, summary []byte) bool {
 }
 
 // Unsent implements replica.Config.Unsent.
-func (mr *Mirror) Unsent(id replica.GroupID, summaries [][]byte) replica.Checklist {
+func (mr *Mirror) Unsent(id replica.GroupID, summaries [][]byte) repair.Checklist {
 	var own []*ownership.ShardState
 	for _, summary := range summaries {
 		own = append(own, mr.summarized(summary))

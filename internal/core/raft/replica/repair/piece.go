@@ -1,8 +1,9 @@
-package replica
+package repair
 
 import (
 	"bytes"
 	"errors"
+	"slices"
 
 	"tidewell.dev/homeport/internal/codec"
 	"tidewell.dev/homeport/internal/core/raft/replica/replicapb"
@@ -11,33 +12,19 @@ import (
 	"tidewell.dev/homeport/internal/core/storage/segments"
 )
 
-// answerPiece reads the last checkpoint, and not what has been applied since: the log has that.
-func (rr *repairer) answerPiece(request *replicapb.PieceRequest, answer func(*replicapb.RepairReply)) {
-	reply := &replicapb.RepairReply{}
-	rr.host.offLoop(func() (err error) {
-		view := rr.savedKeys().View()
-		defer view.Close()
-		reply.Saved = savedIn(rr.id, view)
-		reply.Piece, err = readPiece(view, request, rr.id.holesKey())
-		return err
-	}, func(err error) {
-		if err != nil {
-			reply.Piece = nil
-		}
-		answer(reply)
-	})
-}
+// pieceBytes is how much of a checkpoint one reply carries.
+const pieceBytes = 512 << 10
 
-func (rr *repairer) savedKeys() *segments.Space { return rr.host.store.Engine().Space(rr.id.space()) }
+var errDonorChanged = errors.New("a replica did not answer, has saved another checkpoint, or has a disk that refuses reads")
 
-// savedIn returns a checkpoint's applied index, or nil if there is none or it cannot be read. It blocks.
-func savedIn(id GroupID, checkpoint segments.Reader) *replicapb.Applied {
-	applied, _ := readApplied(id, checkpoint)
-	return applied
-}
+// Copy takes the pairs of a merge or a reassembly, in the order of their keys.
+type Copy interface{ Set(key, value []byte) }
 
-// readPiece returns pairs up to the first damage, and where that ends. It fails on damage that may pass.
-func readPiece(from segments.Reader, request *replicapb.PieceRequest, last []byte) (*replicapb.Piece, error) {
+func after(key []byte) []byte { return append(slices.Clone(key), 0) }
+
+// ReadPiece returns pairs up to the first damage, and where that ends. An overrun stops at last.
+// It fails on damage that may pass, and blocks.
+func ReadPiece(from segments.Reader, request *replicapb.PieceRequest, last []byte) (*replicapb.Piece, error) {
 	piece := &replicapb.Piece{}
 	unread := request.Start
 	end := request.End
