@@ -242,7 +242,7 @@ sketch that we began from, and *the peak* is [benchmarks/workloads/peak.json](..
 - [What became slower](findings/what-became-slower.md): small budgets of memory, and many threads
 - [Figures up to the third release](findings/figures-of-the-third-release.md)
 - [Figures from around the first release](findings/figures-of-the-first-release.md)
-- [Where the time goes](findings/where-the-time-goes.md): the brief's day on 2 x 12 machines, beside the hardware's limits
+- [Where the time goes](findings/where-the-time-goes.md): the worst day on 2 x 12 machines, beside the hardware's limits
 - [The worst day at full size](findings/the-worst-day-at-full-size.md)
 - [What stays undefended, and why](findings/loose-ends-door.md)
 - [Loose ends about moves and rival takeovers](findings/loose-ends-moves.md): which of the undone answers no design avoids

@@ -52,7 +52,7 @@ It then took over again, and stranded them. A second story needs no rejoin: with
 ## A repeat that the checker wrongly blamed
 
 Seed 147 of `d64c9a9` failed in the story of a recorded word. West, the later of two true rivals, held the lease and repeated the answer to a write that was in force in its history. When the regions met, West gave way,
-because East had [abandoned its log](../../docs/development/ownership.md#long-absences-and-lost-disks). The checker allowed such a repeat if the history was later undone by a tie or by lost disks, and did not know this third way.
+because East had [abandoned its log](../../docs/development/ownership.md#long-absences). The checker allowed such a repeat if the history was later undone by a tie or by lost disks, and did not know this third way.
 It now allows it where the history declares that the earlier ruler may have abandoned its log, and only until that region acknowledges a write again.
 
 ## A mistake that we found on the way

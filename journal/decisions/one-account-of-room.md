@@ -33,7 +33,7 @@ The node adds its shards up every 50 ms, and a write reads one number. What it h
 
 ## Wrong guesses
 
-- **That a re-seed's ledger is as large as a rejoin's.** It was twice that in our stories, since a salvage gave each write a copy of what it overwrote. It also dropped the dictionaries. To reserve for that would have cost, by arithmetic, 3.7 GB a node in the brief's cut. A salvage between two intact shards now sends entries as they are.
+- **That a re-seed's ledger is as large as a rejoin's.** It was twice that in our stories, since a salvage gave each write a copy of what it overwrote. It also dropped the dictionaries. To reserve for that would have cost, by arithmetic, 3.7 GB a node in a 20-minute cut. A salvage between two intact shards now sends entries as they are.
 - **That the rejoin's reserve could double as [the room for the heal](room-for-the-heal.md),** a backlog being either stranded or delivered. It is released only as the backlog arrives, and both regions waited for each other beside 5 MiB of idle room, on disks of 16. Both are kept, and the reserve lends a little to the heal while the link is up.
 - **That the node's account saw a rejoin's steps.** It foresaw three times the bytes of the Raft log, and forgot anything more once a checkpoint had saved it. It now counts what was saved since the measurement.
 - **That a step stays within one stranding.** After a restart in the cut there are several, and the newest had three entries. A step that was sized for those wrote 2 MiB.
@@ -53,6 +53,6 @@ What worked was the larger share, a quarter more room for the snapshot, and trim
 ## What it costs
 
 A cut refuses writes sooner. With four uneven shards on disks of 16 MiB, overwrites stop at a backlog of about 7 MiB. One tenant alone in a node's only shard gets under a quarter of the room, where it got half.
-By arithmetic the brief's cut reserves about 2 GB on a node of the small cluster, so the manual now asks for 10 GiB in place of 8. We have not run that.
+By arithmetic a 20-minute cut reserves about 2 GB on a node of the small cluster, so the manual now asks for 10 GiB in place of 8. We have not run that.
 
 Disks that an earlier release has filled have no reserve, and no count. Their rejoin still stops short of the last byte, and raises `rejoin_blocked`.

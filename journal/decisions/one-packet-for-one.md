@@ -2,7 +2,7 @@
 
 2027-01-10
 
-**The problem.** At the brief's peak on 2 x 12 two-core machines, a leader took 1,500 to 2,200 packets a second and sent 2,600 to 3,900, nearly all with its eight clients, for 3,100 writes and 1,000 to 2,000 reads with fresh tokens.
+**The problem.** At the peak on 2 x 12 two-core machines, a leader took 1,500 to 2,200 packets a second and sent 2,600 to 3,900, nearly all with its eight clients, for 3,100 writes and 1,000 to 2,000 reads with fresh tokens.
 At about 90 µs each that was a third of its time. Three things made packets that carried almost nothing:
 
 - A read with a fresh token was answered at once, in a packet of its own between two rounds. At the client it also took a place in the followers' timetable, and left apart from the writes.

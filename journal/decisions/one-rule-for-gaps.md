@@ -101,4 +101,4 @@ The whole peak, with 150,000 to 400,000 records. Settings took turns every 3 or 
 **Wrong guesses.** We took the 3 ms of a read on 32 cores for the client's gap. Its batches were already leaving early, at 96 requests, and the wait was the node's serving them one after another.
 We then took the client's one goroutine for the next queue, and it was not.
 
-**Not built:** timing a client's writes to the leader's rounds, which would save about half a round; and leading from a cell's fastest machine. The brief's day was not run on 2 x 12 machines.
+**Not built:** timing a client's writes to the leader's rounds, which would save about half a round; and leading from a cell's fastest machine. The worst day was not run on 2 x 12 machines.

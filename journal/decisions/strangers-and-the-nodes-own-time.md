@@ -11,7 +11,7 @@ All figures below are from a machine whose load was 60 to 180 from other work, s
 
 ## The rule
 
-A stranger is judged only by the time that it keeps the node waiting. [security.md](../../docs/operations/security.md#new-connections) has the details.
+A stranger is judged only by the time that it keeps the node waiting. [security.md](../../docs/operations/security.md#what-a-client-can-take) has the details.
 
 - **We ask the kernel, and read no clock.** Every 20 ms, while newcomers wait, the node polls each stranger's socket. If the node is trying to read and there is nothing to read, or trying to write and there is no room, that is a stall.
   A stranger's bytes stay in the kernel until its goroutine has woken, so a goroutine that runs late cannot look like a silent caller. A frozen node makes no checks, and so counts nothing.

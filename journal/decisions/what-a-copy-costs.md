@@ -44,7 +44,7 @@ The first three ran in turn with `9d83f25e` on an idle machine of 32 cores, by `
 | All six nodes | 131.0, 122.6, 122.2 | 115.6, 118.4, 115.6 |
 | A leader; a follower, medians | 35.3; 13.0 | 34.0; 12.0 |
 
-**With compaction.** `BenchmarkNode -shards 1 -churn 0.8` has 1.25 million records, 400 MB in all, and 140 MB of memory. With `-disk 660` or `700` its disk is over four fifths full, about as those of the brief's day are.
+**With compaction.** `BenchmarkNode -shards 1 -churn 0.8` has 1.25 million records, 400 MB in all, and 140 MB of memory. With `-disk 660` or `700` its disk is over four fifths full, about as those of the worst day are.
 Three builds ran side by side, once. Each was edited to let a sweep take twelve shards' share of the free disk.
 
 | µs on one copy; bytes written for a document's byte | `4f74bf2d` | The first three changes | And bases apart |

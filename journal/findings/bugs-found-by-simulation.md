@@ -249,7 +249,7 @@ deals every seed a new run, and one such change exposed seed 3883, so a clean pa
 | `f03b6da` | `make simulate SEEDS=2000 FROM=31000000` | 0 of 2,000 | 103,828 | 3,343 | 1,718,119 | 95,251 |
 | `42c5464` | `make simulate SEEDS=1000 FROM=31003000` | 0 of 1,000 | 51,815 | 1,698 | 856,728 | 46,117 |
 
-Three later sweeps had about 30,000 fresh seeds each, half of them with damaged disks. **7, 5 and 3 of them failed,** the last on `2984541`. All those are mended and kept, but for [one known defect](../../docs/reference/promises.md#known-defects).
+Three later sweeps had about 30,000 fresh seeds each, half of them with damaged disks. **7, 5 and 3 of them failed,** the last on `2984541`. All those are mended and kept, but for [one known defect](../../docs/reference/known-issues.md).
 No sweep of that size has yet passed on the present faults. On `645dc4d9`, 3,200 fresh seeds passed: half with stories, a quarter with damaged disks and a quarter plain.
 Of about 4,800 on `77615d70` and `3c7f658e`, a third of each kind, three failed. They were bugs 162, 165, 167 and 168. After their fixes, three of 2,400 failed on `24f85233`: bugs 169 and 170, which are mended too.
 On `8662d051`, a few fixes before the last, 4,550 fresh seeds passed: a quarter with stories, and half of the rest with damaged disks. Seed 2000761097 had failed shortly before, and is [bug 208](../bugs/208-an-erased-replica-lost-its-proof.md).

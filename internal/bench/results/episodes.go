@@ -37,7 +37,8 @@ type Takeover struct {
 	UnloadedSeconds float64 `json:"unloaded_seconds,omitempty"`
 }
 
-// Order is a move, a failback or a failover.
+// Order is a move, a failback or a failover. Its pause is from the old owner's last acknowledgement to the new one's
+// first, for up to 100 tenants.
 type Order struct {
 	Do      string      `json:"do"`
 	AtS     float64     `json:"at_s"`

@@ -50,6 +50,8 @@ type Phase struct {
 	GatewayCoresBusy    float64 `json:"gateway_cores_busy,omitempty"`
 	PeakNodeMemoryBytes uint64  `json:"peak_node_memory_bytes"`
 
+	// A remote write was sent to the region that is not the owner, or waited for a takeover. SingleWriteMs and BatchMs
+	// divide WriteMs by the number of records. The others' figures leave out the large and the hot tenants.
 	WriteMs           Percentiles `json:"write_ms"`
 	ReadMs            Percentiles `json:"read_ms"`
 	RemoteWriteMs     Percentiles `json:"far_write_ms"`

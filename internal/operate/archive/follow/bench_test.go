@@ -12,7 +12,7 @@ import (
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
-// peak writes the files of the brief's peak: 25,000 writes a second to 40,000 tenants, of which a few are far the busiest.
+// peak writes the files of the peak: 25,000 writes a second to 40,000 tenants, of which a few are far the busiest.
 type peak struct {
 	*recorder
 	random *rand.Rand
