@@ -13,7 +13,7 @@ import {
 import { decode, encode } from "./json.js";
 import * as o from "./options.js";
 import { bounded, checkOp, checkOptions, header, type Parameters, positive, query, segment } from "./request.js";
-import type { Page, Saved, StoredRecord } from "./results.js";
+import type { Page, ResultOf, ResultsOf, Saved, StoredRecord } from "./results.js";
 import { type Answer, type Cluster, passing, pause, type Request } from "./routing.js";
 import { connect, type FileSettings, readClusterFile, type Settings } from "./settings.js";
 import { cutOff, readAfter, Tokens, withToken } from "./tokens.js";
@@ -125,7 +125,7 @@ export class Client {
     path: string,
     by: number | bigint,
     options: o.AddOptions = {},
-  ): Promise<Saved> {
+  ): Promise<Saved<[ResultOf<{ add: string }>]>> {
     checkOptions(options, o.addOptions);
     const { min, max } = options;
     const op = { add: key, path, by, ...(min !== undefined && { min }), ...(max !== undefined && { max }) };
@@ -141,14 +141,18 @@ export class Client {
   /** Takes the next number of a sequence. To number a record as it is written, put a `next` in its commit. */
   async next(tenant: string, sequence: string, options: o.WriteOptions = {}): Promise<number> {
     checkOptions(options, o.writeOptions);
-    return Number((await this.#commit(tenant, [{ next: sequence }], options)).results[0]?.value);
+    return (await this.#commit(tenant, [{ next: sequence }], options)).results[0].value;
   }
 
   /** Applies all the operations or none. */
-  async commit(tenant: string, ops: readonly api.Op[], options: o.CommitOptions = {}): Promise<Saved> {
+  async commit<const Ops extends readonly api.Op[]>(
+    tenant: string,
+    ops: Ops & o.WellSpelt<Ops>,
+    options: o.CommitOptions = {},
+  ): Promise<Saved<ResultsOf<Ops>>> {
     checkOptions(options, o.commitOptions);
     if (!Array.isArray(ops)) throw new InvalidError("ops must be a list of operations");
-    return this.#commit(tenant, ops, options);
+    return this.#commit<Ops>(tenant, ops, options);
   }
 
   // Reads.
@@ -355,10 +359,15 @@ export class Client {
     return answer;
   }
 
-  async #commit(tenant: string, ops: readonly api.Op[], options: o.CommitOptions): Promise<Saved> {
+  async #commit<const Ops extends readonly api.Op[]>(
+    tenant: string,
+    ops: Ops,
+    options: o.CommitOptions,
+  ): Promise<Saved<ResultsOf<Ops>>> {
     for (const op of ops) checkOp(op);
     const content = { ops, resolves: options.resolves };
-    return this.#saved(tenant, await this.#write("POST", `${tenantPath(tenant)}/commits`, content, options));
+    const answer = await this.#write("POST", `${tenantPath(tenant)}/commits`, content, options);
+    return this.#saved(tenant, answer) as Saved<ResultsOf<Ops>>;
   }
 
   #saved(tenant: string, answer: Answer): Saved {
@@ -453,7 +462,7 @@ function recordPath(tenant: string, key: string): string {
   return `${tenantPath(tenant)}/records/${segment("a key", key)}`;
 }
 
-function guarded(op: api.Op, options: o.RecordOptions): api.Op {
+function guarded<Op extends api.Op>(op: Op, options: o.RecordOptions): Op {
   return {
     ...op,
     ...(options.ifMatch !== undefined && { if_match: options.ifMatch }),

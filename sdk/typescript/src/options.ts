@@ -142,3 +142,8 @@ export interface ChangesOptions extends CallOptions {
   gap?: "reset" | "fail" | undefined;
 }
 export const changesOptions = [...callOptions, "cursor", "tenant", "partition", "follow", "fromNow", "gap"];
+
+type OpField<Op = api.Op> = Op extends unknown ? keyof Op : never;
+
+/** Makes a field that no operation has a type error. TypeScript does not check that in an argument whose type it infers. */
+export type WellSpelt<Ops> = { [I in keyof Ops]: Record<Exclude<keyof Ops[I], OpField>, never> };

@@ -45,6 +45,21 @@ test("a record is saved, changed and deleted", async () => {
   assert.ok((await all(db.tenants({ owner: "east" }))).some((t) => t.tenant === tenant));
 });
 
+test("each result has the type of its operation", async () => {
+  const tenant = await newTenant();
+  await db.put(tenant, "stock", { n: 3 });
+  const { results } = await db.commit(tenant, [
+    { add: "stock", path: "/n", by: -2 },
+    { put: "order", value: { lines: [1] } },
+    { next: "order-no" },
+  ]);
+  const typed: [number | bigint, undefined, number] = [results[0].value, results[1].value, results[2].value];
+  assert.deepEqual(typed, [1, undefined, 1]);
+  assert.ok((await db.add(tenant, "stock", "/n", 1)).results[0].value > 1);
+  // @ts-expect-error A misspelt guard is still refused by the types.
+  await assert.rejects(db.commit(tenant, [{ put: "order", value: 2, ifMatch: "*" }]), InvalidError);
+});
+
 test("a commit is made once, and says what failed", async () => {
   const tenant = await newTenant();
   await db.put(tenant, "stock", { n: 3 });

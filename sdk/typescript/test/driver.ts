@@ -57,7 +57,7 @@ async function obey({ tenant, key, value, timeout_ms: timeoutMs, ...order }: Ord
       await db.put(tenant, key, value, options);
       return null;
     case "add":
-      return (await db.add(tenant, key, "/n", 1, options)).results[0]?.value;
+      return (await db.add(tenant, key, "/n", 1, options)).results[0].value;
     case "get":
       return (await db.get(tenant, key, { latest: order.latest, timeoutMs })).value;
     case "records": {
