@@ -13,6 +13,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/status"
 
 	"tidewell.dev/homeport/internal/local"
 	pb "tidewell.dev/homeport/proto/homeportv1"
@@ -114,6 +115,17 @@ func (c *cluster) overGRPC(t *testing.T) {
 		if (err == nil) != (key == "k") || len(ids) != 1 || ids[0] != spans[0].requestID {
 			t.Errorf("a get of %q had %v, the ids %q and the spans %+v", key, err, ids, spans)
 		}
+	}
+
+	// gRPC lets a refusal on the headers have no trailers of ours, so its id is only in the status.
+	stranger := metadata.AppendToOutgoingContext(t.Context(), "authorization", "Bearer wrong")
+	_, err = pb.NewHomeportClient(conn).Get(stranger, &pb.GetRequest{Tenant: "acme", Key: "k"})
+	details := status.Convert(err).Details()
+	if len(details) != 1 {
+		t.Fatalf("a call with a wrong token had %v, with the details %v", err, details)
+	}
+	if refusal, _ := details[0].(*pb.Error); refusal.GetCode() != pb.Code_CODE_UNAUTHENTICATED || refusal.GetRequestId() == "" {
+		t.Errorf("a call with a wrong token had the details %v, want a refusal with an id", details)
 	}
 }
 
