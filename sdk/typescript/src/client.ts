@@ -147,7 +147,7 @@ export class Client {
   /** Applies all the operations or none. */
   async commit<const Ops extends readonly api.Op[]>(
     tenant: string,
-    ops: Ops & o.WellSpelt<Ops>,
+    ops: Ops & o.WellSpelt<Ops[number]>,
     options: o.CommitOptions = {},
   ): Promise<Saved<ResultsOf<Ops>>> {
     checkOptions(options, o.commitOptions);

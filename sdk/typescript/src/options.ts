@@ -143,7 +143,8 @@ export interface ChangesOptions extends CallOptions {
 }
 export const changesOptions = [...callOptions, "cursor", "tenant", "partition", "follow", "fromNow", "gap"];
 
-type OpField<Op = api.Op> = Op extends unknown ? keyof Op : never;
+type FieldOf<Op> = Op extends unknown ? keyof Op : never;
+type Misspelt<Op> = Exclude<FieldOf<Op>, FieldOf<api.Op>>;
 
 /** Makes a field that no operation has a type error. TypeScript does not check that in an argument whose type it infers. */
-export type WellSpelt<Ops> = { [I in keyof Ops]: Record<Exclude<keyof Ops[I], OpField>, never> };
+export type WellSpelt<Op> = [Misspelt<Op>] extends [never] ? unknown : { noSuchField: Misspelt<Op> };
