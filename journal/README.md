@@ -830,9 +830,10 @@ Names in the API, the flags, the metrics and on disk did not change, so `far`, `
 | lane (in admission) | turn queue. A class of connection between nodes is still a lane |
 | layer | memtable |
 | life | boot, or boot ID for its number |
-| mark | lag probe (in the mirror), restart ID (in a Raft group), extent (in a memtable) or tag (in compression) |
+| mark | lag probe (in the mirror), restart ID (in a Raft group), extent (in a memtable), tag (in compression), flag (on a page), ticket (of a purge) or order point (of a move) |
 | meet | reconcile |
 | moment (of a store) | read view |
+| namesake (of a directory) | second directory |
 | packing, pack, unpack | compression, compress, decompress |
 | patience | timeout |
 | payer | quota account |

@@ -43,4 +43,4 @@ They were not all run again.
 - The exported fields of the three parts can be reached through a `Shard` from outside. Only the package's comment forbids that.
 - Nearly all tests need a whole replica, and stayed in `shard`. For them about 25 more names are exported, and `apply/probes.go` exists.
 - *Namesake*, *mark* and *history* have one meaning each in these packages' own names. The public API's `mark` of a log and `history` of a tenant stay, as do the
-  names of stored tables and `replica`'s `PurgeMark`. Packages `lease` and `directory` still call a rival directory a namesake.
+  names of stored tables.

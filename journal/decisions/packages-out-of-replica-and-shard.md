@@ -34,6 +34,18 @@ only a write has a seq, and `keyspace` now says so.
 | One group's log (`replica/log.go`) | It knows memberships, restarts and voids, and is Raft's storage. `wal.Open` returns what it is built from |
 | Most tests of the new packages | They need a real shard or a cluster to make their keys and logs, so they run in `shard`, `replica` and the stories |
 
+## Repair, later
+
+Repair was a part of `replica` that embedded its `Group`, and used 164 of its names. Moving all of it would have needed an interface as wide, since
+holding a replica, making a void and installing keys change Raft's state. So the cut is between finding and deciding:
+
+| `replica/repair` | `replica` |
+|---|---|
+| Rounds of asking, their pace, and the list of lost values. A round sees its replica through six methods | What follows a round that failed: a snapshot, a void, a merge or a reassembly |
+| The copying for a merge or a reassembly, which is given replies and sees no replica | When those may begin, and the installing of their keys |
+
+200 seeds, 160 of them with damaged disks, gave the same trace of every message and answer, and the same log messages, before and after. Values were repaired in 158.
+
 ## Code for older formats
 
 Only disk formats 16 and 17 are opened, and 16 began with `bd60bc1b`. So whatever that commit already called older cannot be met.

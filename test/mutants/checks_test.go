@@ -32,7 +32,7 @@ var checkMutants = []mutant{
 	},
 	{
 		"checks: count the wait for a latecomer as downtime, until a checkpoint has the voters",
-		[]edit{{"raft/replica/uptime_mark.go", ", _ := g.memberKeeper.committedMembership()", " := g.membership()"}},
+		[]edit{{"raft/replica/uptime_date.go", ", _ := g.memberKeeper.committedMembership()", " := g.membership()"}},
 		catcher{"test/stories/copies", "TestALatecomerThatIsStillAwaitedAddsNoDowntime"},
 	},
 }

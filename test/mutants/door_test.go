@@ -114,12 +114,12 @@ var doorMutants = []mutant{
 	},
 	{
 		"door: forget an ousted founding with its ouster's disks",
-		[]edit{{"region/lease/founding.go", "c.GetNamesakeMayRun() || c.GetRemoteNamesakeMayRun()", "c.GetNamesakeMayRun()"}},
+		[]edit{{"region/lease/founding.go", "c.GetSecondDirectoryMayRun() || c.GetRemoteSecondDirectoryMayRun()", "c.GetSecondDirectoryMayRun()"}},
 		catcher{"test/stories/credentials", "TestAnOustedFoundingIsRememberedThoughItsOusterLosesItsDisks"},
 	},
 	{
 		"door: forget that an ousted founding may still run",
-		[]edit{{"region/directory/namesakes.go", "f, region := st.foundings(),", "f, region := Foundings{Speaks: st.foundings().Speaks},"}},
+		[]edit{{"region/directory/second_directory.go", "f, region := st.foundings(),", "f, region := Foundings{Speaks: st.foundings().Speaks},"}},
 		catcher{"test/stories/credentials", "TestNoChangeOfCredentialsIsAcknowledgedWhileAnOustedFoundingMayRun"},
 	},
 	{

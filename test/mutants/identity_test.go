@@ -222,7 +222,7 @@ var identityMutants = []mutant{
 	},
 	{
 		"identity: end the wait while another founding of the region has a lease",
-		[]edit{{"region/lease/amend.go", "k.namesakeWrites(now) || ", ""}},
+		[]edit{{"region/lease/amend.go", "k.secondDirectoryWrites(now) || ", ""}},
 		catcher{"internal/core/region/lease", "TestEachReasonAloneKeepsARestartedDirectoryWaiting"},
 	},
 	{

@@ -25,8 +25,8 @@ var ledgerMutants = []mutant{
 	},
 	{
 		"store: change the mark only on the pages that a checkpoint writes anyway",
-		[]edit{{"storage/segments/save.go", "c.marked != c.wasMarked", "false"}},
-		catcher{"internal/core/storage/segments", "TestEveryPageHasTheMarkUntilItIsCleared"},
+		[]edit{{"storage/segments/save.go", "c.flagged != c.wasFlagged", "false"}},
+		catcher{"internal/core/storage/segments", "TestEveryPageHasTheFlagUntilItIsCleared"},
 	},
 	{
 		"file a record without the key of its write",

@@ -49,7 +49,7 @@ var toolMutants = []mutant{
 	},
 	{
 		"placement: have a new controller undo the moves for load",
-		[]edit{{"region/directory/weights.go", "st.setWeighed(st.weighedMark())", ""}},
+		[]edit{{"region/directory/weights.go", "st.setWeighed(st.weighedStamp())", ""}},
 		catcher{"test/stories/requests", "TestAShardLeavesABusyCellOnlyIfThatLastsAndStaysUnderANewController"},
 	},
 	{

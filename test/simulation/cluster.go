@@ -163,7 +163,7 @@ func addressesIn(c core.Config) []string { return slices.Concat(c.Founders, c.Re
 
 // start begins a boot. Clocks are mostly as far off as is allowed.
 func (r *run) start(p *process) {
-	r.world.Vacate(p.peer) // a namesake runs on
+	r.world.Vacate(p.peer) // another machine of its name runs on
 	m := r.world.Start(p.name, p.peer, mostDrift*pick(r.world.Rand, -1, 1, r.world.Rand.Float64()-0.5))
 	p.machine = m
 	if p.boots > 0 {

@@ -129,7 +129,7 @@ func (r *run) schedule(plan *rand.Rand, at time.Duration, kind faultKind) {
 			r.clients.buy(f.region)
 		}
 		r.later(r.world.Between(0, 2*time.Millisecond), func() {
-			f.victim = f.namesakeOf(f.victim)
+			f.victim = f.machineNamedAs(f.victim)
 			kind.inject(f)
 		})
 	})

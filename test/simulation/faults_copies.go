@@ -285,13 +285,13 @@ func (c *cluster) machines(region pb.Region) []*process {
 	return slices.Concat(c.nodes[region], c.formerMachines(region))
 }
 
-// namesakeOf returns any machine that now has a node's name.
-func (f *fault) namesakeOf(node *process) *process {
-	namesakes := slices.DeleteFunc(f.machines(node.region()), func(p *process) bool { return p.name != node.name })
-	if len(namesakes) == 1 {
-		return namesakes[0] // with no draw, so that a run without copies keeps its faults
+// machineNamedAs returns any machine that now has a node's name.
+func (f *fault) machineNamedAs(node *process) *process {
+	named := slices.DeleteFunc(f.machines(node.region()), func(p *process) bool { return p.name != node.name })
+	if len(named) == 1 {
+		return named[0] // with no draw, so that a run without copies keeps its faults
 	}
-	return pick(f.rand, namesakes...)
+	return pick(f.rand, named...)
 }
 
 // keepUsing has some buyers stay with a rift's originals for as long as those run.

@@ -83,9 +83,9 @@ func (r *run) mayStop(p *process) bool {
 	if p.machine == nil || p.machine.Failure == nil {
 		return false
 	}
-	isNamesake := func(other *process) bool { return other != p && other.name == p.name }
+	hasItsName := func(other *process) bool { return other != p && other.name == p.name }
 	replaced := strings.Contains(p.machine.Failure.Error(), "another machine has taken the place of")
-	return errors.Is(p.machine.Failure, syscall.ENOSPC) || replaced && slices.ContainsFunc(r.processes, isNamesake)
+	return errors.Is(p.machine.Failure, syscall.ENOSPC) || replaced && slices.ContainsFunc(r.processes, hasItsName)
 }
 
 // supervise starts such a node again a second later, as systemd would.

@@ -1,4 +1,11 @@
 // Package call makes questions and answers out of a machine's one-way messages, many to a packet.
+//
+// A Line (call.go) serves one topic. It gathers what is bound for each peer, and matches answers to questions by their
+// IDs. Traffic that clients can cause in any amount waits at its sender, fairly between callers (turns.go), until the
+// window to that peer has room (window.go).
+//
+// A question or its answer may be lost, and a line repeats neither. The asker is then told so at its deadline, and cannot
+// know whether the question was served. Everything runs on the loop.
 package call
 
 import (

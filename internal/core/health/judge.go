@@ -76,7 +76,7 @@ type Judge struct {
 	cores         float64       // a moving average
 	peers         []Peer        // at that review
 
-	waits      waitHistory
+	waits      recentWaits
 	turnaround turnaround
 	hang       hang
 	slowness   slowness

@@ -63,14 +63,14 @@ const (
 	keptPeriods = 8
 )
 
-// waitHistory has a node's waits, by period.
-type waitHistory struct {
+// recentWaits has a node's waits, by period.
+type recentWaits struct {
 	present Waits
 	past    [keptPeriods]Waits // the latest first
 	usual   Waits              // see Report
 }
 
-func (h *waitHistory) add(c Cause, d time.Duration) {
+func (h *recentWaits) add(c Cause, d time.Duration) {
 	d = max(d, leastWait)
 	w := &h.present[c]
 	if w.Shortest == 0 || d < w.Shortest {
@@ -79,7 +79,7 @@ func (h *waitHistory) add(c Cause, d time.Duration) {
 	w.Longest = max(w.Longest, d)
 }
 
-func (h *waitHistory) sample(late time.Duration, s Sample) {
+func (h *recentWaits) sample(late time.Duration, s Sample) {
 	h.add(Loop, late)
 	if s.Syncing >= period { // It may never end.
 		h.add(Disk, s.Syncing)
@@ -101,7 +101,7 @@ func (h *waitHistory) sample(late time.Duration, s Sample) {
 }
 
 // endPeriod returns the period's waits, and begins the next.
-func (h *waitHistory) endPeriod() Waits {
+func (h *recentWaits) endPeriod() Waits {
 	copy(h.past[1:], h.past[:])
 	h.past[0] = h.present
 	h.present = Waits{}
@@ -116,7 +116,7 @@ func (h *waitHistory) endPeriod() Waits {
 
 // usualOf returns the second highest of a figure's kept values, or the latest if that is higher. So a peer's one bad
 // moment hides no fault for long, and what has just struck the whole cell is blamed on nobody.
-func (h *waitHistory) usualOf(figure func(*Waits) time.Duration) time.Duration {
+func (h *recentWaits) usualOf(figure func(*Waits) time.Duration) time.Duration {
 	var values [keptPeriods]time.Duration
 	for i := range h.past {
 		values[i] = figure(&h.past[i])

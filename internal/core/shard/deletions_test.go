@@ -109,17 +109,17 @@ func TestADayOfLogsIsBlankedFiveMinutesAfterAPurge(t *testing.T) {
 		}))
 	}
 	wait(4 * time.Minute)
-	if east.ShardState().Outbox.Trimmed != 0 || east.PurgeMark() != nil {
+	if east.ShardState().Outbox.Trimmed != 0 || east.PurgeTicket() != nil {
 		t.Fatal("a region on old disks has not had its five minutes")
 	}
 	wait(time.Minute)
 	for east.State().Blanking != nil {
-		if east.PurgeMark() != nil {
+		if east.PurgeTicket() != nil {
 			t.Fatal("the files are to be purged before the logs are blanked")
 		}
 		east.do(BlankStep(1))
 	}
-	if log := east.ShardState().Outbox; log.Trimmed != purgedThrough || log.Dropped() != 0 || east.PurgeMark() == nil {
+	if log := east.ShardState().Outbox; log.Trimmed != purgedThrough || log.Dropped() != 0 || east.PurgeTicket() == nil {
 		t.Fatalf("the outbox is %v, and the purge was at %d", log, purgedThrough)
 	}
 }

@@ -42,21 +42,21 @@ func BlankStep(entries uint32) *shardpb.Command {
 	return &shardpb.Command{Body: &shardpb.Command_BlankStep{BlankStep: &shardpb.Step{Entries: entries}}}
 }
 
-// PurgeMark implements replica.Purger. An old bank may have any deleted tenant.
-func (s *Shard) PurgeMark() []byte {
+// PurgeTicket implements replica.Purger. An old bank may have any deleted tenant.
+func (s *Shard) PurgeTicket() []byte {
 	if s.state.LogsPurged == nil || s.state.OldBankKept {
 		return nil
 	}
 	return codec.Encode(s.state.LogsPurged)
 }
 
-// OldBankHoldsUpAPurge reports whether nothing else keeps PurgeMark from giving one.
+// OldBankHoldsUpAPurge reports whether nothing else keeps PurgeTicket from giving one.
 func (s *Shard) OldBankHoldsUpAPurge() bool { return s.state.LogsPurged != nil && s.state.OldBankKept }
 
-// PurgeCovers reports whether files that were purged for a PurgeMark are rid of such a deletion's tenant.
-func (s *Shard) PurgeCovers(mark []byte, p *pb.DeletionProgress) bool {
+// PurgeCovers reports whether files that were purged for a PurgeTicket are rid of such a deletion's tenant.
+func (s *Shard) PurgeCovers(ticket []byte, p *pb.DeletionProgress) bool {
 	purged := &shardpb.LogPurge{}
-	if purged.UnmarshalVT(mark) != nil || purged.Through == nil || s.PurgeMark() == nil {
+	if purged.UnmarshalVT(ticket) != nil || purged.Through == nil || s.PurgeTicket() == nil {
 		return false
 	}
 	ofThisHistory := s.ShardState().Outbox.Has(purged.Incarnation, keyspace.EndOf(purged.Through, s.Region))

@@ -1,5 +1,11 @@
 // Package sim is a world of simulated machines: one goroutine, one seed, fake time, a fake network
 // and fake disks. The same seed gives the same run.
+//
+// A World (world.go) has the true time, and runs events in their order (events.go). A Machine (machine.go) is one boot of
+// a process, which can be killed or paused, and whose clock may drift. Work takes time only on paper, and a Processor
+// (processor.go) lets it delay other work.
+//
+// Whatever runs here must take its time and its randomness from its Machine, and must not depend on the order of a map.
 package sim
 
 import (

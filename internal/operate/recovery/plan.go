@@ -1,5 +1,11 @@
 // Package recovery works out which of an operator's words end a cluster's waits, what they assume, and in which order
 // to give them. It does no I/O and reads no clock, so `homeport recover` and simulated operators share it.
+//
+// Make (plan.go) turns the regions' statuses (statuses.go) into steps (steps.go), each with what it assumes
+// (assumption.go). A Run (run.go) shows the operator one plan, and then plans afresh from each new status.
+//
+// A run asks at most once, and gives no step that assumes more than the operator was shown. Their consent ends if the
+// cluster may have been started on other disks since (consent.go).
 package recovery
 
 import (

@@ -273,14 +273,14 @@ func (r *Router) routes() *pb.Response {
 func (r *Router) Avoided() bool { return r.advice.avoid.Load() }
 
 // Move implements failover.Shards.
-func (r *Router) Move(id uint32, order ownership.Order, done func(tenants uint64, mark ownership.Mark, err *pb.Error)) {
+func (r *Router) Move(id uint32, order ownership.Order, done func(tenants uint64, point ownership.OrderPoint, err *pb.Error)) {
 	move := &shardpb.Move{Order: order.ID, To: order.To, Tenants: order.Tenants, Failback: order.Failback, DryRun: order.DryRun, Cancel: order.Cancel, Logged: true}
 	move.Term, move.LastOrder, move.DecidesHomes = uint64(order.Since.Term), order.Since.LastOrder, !order.Failback
 	r.jobs.start(&job{
 		Question: &routerpb.Question{Group: id, Body: &routerpb.Question_Move{Move: move}},
 		reply: func(a *routerpb.Answer) {
-			mark := ownership.Mark{Term: ownership.Term(a.ShardTerm), LastOrder: a.LastOrder, Unfinished: a.Unfinished}
-			done(a.Tenants, mark, a.Response.GetError())
+			point := ownership.OrderPoint{Term: ownership.Term(a.ShardTerm), LastOrder: a.LastOrder, Unfinished: a.Unfinished}
+			done(a.Tenants, point, a.Response.GetError())
 		},
 	}, limits.WriteWait)
 }

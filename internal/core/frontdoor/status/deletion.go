@@ -59,7 +59,7 @@ func (r *Region) ReportDeletion(id uint32, query *pb.DeletionQuery, answer func(
 		answer(&routerpb.Answer{Response: progressResponse(&pb.DeletionProgress{Obstacle: obstacle})})
 	}
 	s := r.Router.Replica(id)
-	covers := func(mark []byte) bool { return s != nil && s.PurgeCovers(mark, query.Earlier) }
+	covers := func(ticket []byte) bool { return s != nil && s.PurgeCovers(ticket, query.Earlier) }
 	r.host.CheckPurged(replica.GroupID(id), covers, report)
 }
 

@@ -88,7 +88,7 @@ func (r *Region) standingWaits() (waits []*pb.Wait) {
 			"the word for this one is later. If that one is to be kept, stop these machines and keep their disks")
 	list(standing.Stranger, pb.WaitRivalFounding,
 		"OTHER has been founded again, and HERE ignores that while the earlier machines may still be running. Start those")
-	list(standing.NamesakeMayRun, pb.WaitCredentialsFrozen,
+	list(standing.SecondDirectoryMayRun, pb.WaitCredentialsFrozen,
 		"no change of credentials is acknowledged, because a region was started on other machines, and its former ones "+
 			"may still honour them. Power those off")
 	return waits

@@ -22,7 +22,7 @@ type peer struct {
 	room      peerRoom
 	handicaps map[GroupID]*replicapb.Handicap
 	standings standings
-	// metMajorityAt is when it says that it met most of the directory, or zero. See uptime_mark.go.
+	// metMajorityAt is when it says that it met most of the directory, or zero. See uptime_date.go.
 	metMajorityAt machine.Instant
 
 	roll *roll // its latest answer to a roll call, or nil

@@ -32,22 +32,22 @@ const (
 	logPurgeEvery = 12 * firstLogPurge
 )
 
-// purgedFolder has, for each group, the last mark that its files here were purged for.
+// purgedFolder has, for each group, the last ticket that its files here were purged for.
 const purgedFolder = "copies/purged"
 
 // Purger is a state machine that may want what it has deleted gone from the files.
 type Purger interface {
-	// PurgeMark runs on the loop. Each new mark calls for a purge, and nil for none.
-	PurgeMark() []byte
+	// PurgeTicket runs on the loop. Each new ticket calls for a purge, and nil for none.
+	PurgeTicket() []byte
 }
 
 // purger takes a replica's files through one purge at a time.
 type purger struct {
 	*Group
-	// purgedFor is the mark that is recorded, once that has been read.
-	purgedFor []byte
-	markRead  bool
-	// purging is the mark of the purge that is under way, which the state had at an index.
+	// purgedFor is the ticket that is recorded, once that has been read.
+	purgedFor  []byte
+	ticketRead bool
+	// purging is the ticket of the purge that is under way, which the state had at an index.
 	purging   []byte
 	purgeFrom uint64
 	// logThrough is the log's last segment that must go. It is zero until the checkpoint is durable.
@@ -67,7 +67,7 @@ func (pu *purger) tendPurge() {
 	case !pu.status.Ready || pu.applied.Index < pu.purgeFrom:
 		pu.purging, pu.purgeFrom = nil, 0
 	case pu.purging == nil:
-		pu.beginPurge(state.PurgeMark())
+		pu.beginPurge(state.PurgeTicket())
 	case pu.checkpointer.saved < pu.purgeFrom:
 		if !pu.checkpointer.saving && !pu.checkpointer.awaitsRoom() {
 			pu.host.save(pu.Group)
@@ -80,38 +80,38 @@ func (pu *purger) tendPurge() {
 	}
 }
 
-func (pu *purger) markPath() string {
+func (pu *purger) ticketPath() string {
 	return pu.host.folder.Path(fmt.Sprintf("%s/%d", purgedFolder, pu.id))
 }
 
-func (pu *purger) beginPurge(mark []byte) {
+func (pu *purger) beginPurge(ticket []byte) {
 	switch {
-	case mark == nil || bytes.Equal(mark, pu.purgedFor):
-	case pu.markRead && pu.repairer.loadedStandIns:
-		pu.beginWithoutLastCopies(mark)
-	case pu.markRead:
-		pu.awaitCheckpoint(mark)
+	case ticket == nil || bytes.Equal(ticket, pu.purgedFor):
+	case pu.ticketRead && pu.repairer.loadedStandIns:
+		pu.beginWithoutLastCopies(ticket)
+	case pu.ticketRead:
+		pu.awaitCheckpoint(ticket)
 	default:
 		var recorded []byte
 		pu.onWorker = true
 		pu.host.offLoop(func() (err error) {
-			recorded, err = durable.ReadFile(pu.host.folder.FS, pu.markPath())
+			recorded, err = durable.ReadFile(pu.host.folder.FS, pu.ticketPath())
 			return err
-		}, func(error) { // A mark that cannot be read costs only another purge.
-			pu.onWorker, pu.markRead = false, true
+		}, func(error) { // A ticket that cannot be read costs only another purge.
+			pu.onWorker, pu.ticketRead = false, true
 			pu.purgedFor = recorded
 		})
 	}
 }
 
-func (pu *purger) awaitCheckpoint(mark []byte) {
-	pu.purging, pu.purgeFrom = mark, pu.applied.Index
+func (pu *purger) awaitCheckpoint(ticket []byte) {
+	pu.purging, pu.purgeFrom = ticket, pu.applied.Index
 	pu.logThrough = 0
 }
 
 // beginWithoutLastCopies begins a purge only if every last copy is still needed. Otherwise it deletes the others, which
 // may be of what is to be purged, and is called again.
-func (pu *purger) beginWithoutLastCopies(mark []byte) {
+func (pu *purger) beginWithoutLastCopies(ticket []byte) {
 	if pu.applied.Index == pu.copiesDroppedAt {
 		return
 	}
@@ -128,7 +128,7 @@ func (pu *purger) beginWithoutLastCopies(mark []byte) {
 		switch {
 		case err != nil || !isCurrent():
 		case len(needless) == 0:
-			pu.awaitCheckpoint(mark)
+			pu.awaitCheckpoint(ticket)
 		default:
 			pu.checkpointer.settle(func() {
 				if isCurrent() {
@@ -148,10 +148,10 @@ func (pu *purger) deleteLastCopies(keys []string) {
 	pu.copiesDroppedAt = pu.applied.Index
 }
 
-// finishPurge records the mark if the files are gone.
+// finishPurge records the ticket if the files are gone.
 func (pu *purger) finishPurge() {
 	h, keys := pu.host, pu.repairer.savedKeys()
-	mark := pu.purging
+	ticket := pu.purging
 	logThrough := pu.logThrough
 	logs := h.logs.Files
 	gone := false
@@ -164,13 +164,13 @@ func (pu *purger) finishPurge() {
 			return errors.Join(storeErr, logErr)
 		}
 		made := durable.MakeFolder(h.folder.FS, h.folder.Path(purgedFolder))
-		return errors.Join(made, durable.WriteFile(h.folder.FS, pu.markPath(), mark))
+		return errors.Join(made, durable.WriteFile(h.folder.FS, pu.ticketPath(), ticket))
 	}, func(err error) {
 		pu.onWorker = false
 		if err != nil {
 			pu.logger().Warn("a purge could not be finished, and will be tried again", "error", err)
 		} else if gone {
-			pu.purgedFor, pu.purging = mark, nil
+			pu.purgedFor, pu.purging = ticket, nil
 		}
 	})
 }
@@ -192,9 +192,9 @@ func (h *Host) purgeLog() uint32 {
 }
 
 // CheckPurged says why the node's files may still have what a group has deleted, in words that follow the node's name,
-// or says nothing. If the node has a replica, covers is asked whether the mark that it last purged for will do.
+// or says nothing. If the node has a replica, covers is asked whether the ticket that it last purged for will do.
 // Otherwise only the log can have anything, and the node purges that now.
-func (h *Host) CheckPurged(id GroupID, covers func(mark []byte) bool, done func(obstacle string)) {
+func (h *Host) CheckPurged(id GroupID, covers func(ticket []byte) bool, done func(obstacle string)) {
 	const notYet = "has yet to purge its files"
 	var logThrough uint32
 	if g := h.groups[id]; g == nil {

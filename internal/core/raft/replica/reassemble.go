@@ -48,9 +48,9 @@ const (
 	unindexedFolder = "copies/unindexed"
 )
 
-// marksReassembled has the store mark every page of reassembled keys, by whichever way they are saved. Damage may leave
+// flagsReassembled has the store flag every page of reassembled keys, by whichever way they are saved. Damage may leave
 // nothing else that says so, and a record that lay in a hole would then be taken for deleted (shard/reads/rescue_deletes.go).
-func marksReassembled(key, value []byte) (marked, decides bool) {
+func flagsReassembled(key, value []byte) (flagged, decides bool) {
 	applied := &replicapb.Applied{}
 	if !bytes.Equal(key, GroupID(engine.SpaceOf(key)).appliedKey()) || applied.UnmarshalVT(value) != nil {
 		return false, false

@@ -24,7 +24,7 @@ func openStore(
 	e, err := segments.Open(engine.Config{
 		FS: f.FS, Dir: f.Path(folder.Store), MemoryBytes: resident, HotBytes: resident / hotShare, UnsavedBytes: unsaved,
 		NewJob: c.NewJob, Wall: m.Wall, Log: m.Log(), Saved: saved, Secret: secret, Spare: spare,
-		Marks: marksReassembled, ContentBytes: c.ContentBytes,
+		Flags: flagsReassembled, ContentBytes: c.ContentBytes,
 		Labelled: func(key []byte) bool {
 			id := GroupID(engine.SpaceOf(key))
 			return c.Labelled != nil && id != DirectoryGroup && c.Labelled(id, key)

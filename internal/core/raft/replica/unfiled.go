@@ -26,7 +26,7 @@ import (
 //  3. One real disk is put back. Its replica is of a history that the group has left, and a snapshot replaces it.
 //
 // The replica cannot keep its keys until the writes are in the ledger, since the leader may need it to commit them. So
-// it sets them aside in a file, which outlives the keys. It hands the file's writes to its leader (rescue.go), and only
+// it sets them aside in a file, which outlives the keys. It hands the file's writes to its leader (filing.go), and only
 // then deletes the file.
 
 const (
@@ -154,7 +154,7 @@ func (er *eraser) setAsideOwed(holdings []byte, done func(ok bool)) {
 			old.Batch = er.keys.Batch()
 			saved := savedIn(er.id, er.repairer.savedKeys())
 			old.KeepFiles = func() { keep = true }
-			old.Reassembled = saved.GetMarker() != nil || saved == nil && er.repairer.savedKeys().MayBeMarked()
+			old.Reassembled = saved.GetMarker() != nil || saved == nil && er.repairer.savedKeys().MayBeFlagged()
 			old.Extents = repair.ExtentsOf(saved, engine.Range{Start: er.id.Prefix(), End: er.id.holesKey()})
 			old.Undated = saved == nil && len(old.Summary) > 0 && !reassembled && !awaitsMarker(er.id, er.repairer.savedKeys())
 			for _, e := range entriesOf(fragments) {
@@ -259,8 +259,8 @@ func (g *Group) SetAsideIfRoom(name string, fill func(yield func(write []byte)) 
 
 func (g *Group) setAsideOnce(name string, fill func(*fieldFile) error) error {
 	h := g.host
-	mark := &fieldFile{fs: h.folder.FS, path: h.folder.Path(fmt.Sprintf("%s/%d-%s", searchedFolder, g.id, name))}
-	if _, err := h.folder.FS.Stat(mark.path); err == nil {
+	searched := &fieldFile{fs: h.folder.FS, path: h.folder.Path(fmt.Sprintf("%s/%d-%s", searchedFolder, g.id, name))}
+	if _, err := h.folder.FS.Stat(searched.path); err == nil {
 		return nil
 	}
 	file := h.newUnfiled(g.id)
@@ -268,8 +268,8 @@ func (g *Group) setAsideOnce(name string, fill func(*fieldFile) error) error {
 		return err
 	}
 	h.newlyUnfiled.add(func() { h.noteUnfiled(g.id, file) })
-	mark.create()
-	return mark.finish(nil)
+	searched.create()
+	return searched.finish(nil)
 }
 
 // newlyUnfiled tells the loop of the files that workers have written.
@@ -332,62 +332,4 @@ func (h *Host) findUnfiled() error {
 		}
 	}
 	return err
-}
-
-// filing is how far a replica has come with the files of its group. It starts over after a restart.
-type filing struct {
-	busy bool
-	at   ticks // no sooner
-	// The writes of one file have been filed up to an offset.
-	path   string
-	offset int64
-	// failure is why a file could not be read, until it has been.
-	failure error
-}
-
-// filed reports whether the group has all the writes that this node has set aside. If not, it takes the next step.
-func (lm *logMender) filed(leader string) bool {
-	h, f := lm.host, &lm.filing
-	files := h.unfiled[lm.id]
-	if len(files) == 0 || f.busy || h.now < f.at || leader == "" {
-		return len(files) == 0
-	}
-	if f.path != files[0] {
-		f.path, f.offset = files[0], 0
-	}
-	var writes []*replicapb.GivenUp
-	var next int64
-	path, offset := f.path, f.offset
-	f.busy = true
-	h.offLoop(func() (err error) {
-		writes, next, err = readUnfiled(h.folder.FS, path, offset)
-		if len(writes) > 0 {
-			return nil
-		} else if err == nil {
-			err = h.folder.FS.Remove(path)
-		}
-		return err
-	}, func(err error) {
-		others := slices.DeleteFunc(slices.Clone(h.unfiled[lm.id]), func(other string) bool { return other == path })
-		switch f.busy = false; {
-		case err != nil && !errors.Is(err, fs.ErrNotExist):
-			lm.logger().Error("could not read writes that were set aside; see docs/runbooks/damaged-data.md", "file",
-				path, "error", err)
-			f.failure, f.at, h.unfiled[lm.id] = err, h.now+rereadAfter, append(others, path)
-		case len(writes) == 0:
-			f.failure, h.unfiled[lm.id] = nil, others
-		default:
-			f.busy = true
-			lm.handOver(leader, writes, func(reply *replicapb.GapReply) {
-				f.busy = false
-				if reply.GetRescued() {
-					f.offset = next
-					lm.filed(leader)
-				} else {
-					f.at = h.now + second/2
-				}
-			})
-		}
-	})
-	return false
 }

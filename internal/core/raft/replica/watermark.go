@@ -25,7 +25,7 @@ const WatermarkBytes = 32
 // say (disk_id.go).
 type watermark struct {
 	// memory holds the disk's name, or zeros while the watermark proves nothing, then the position, and then the
-	// revision of the disk records. The rest is uptime_mark.go's.
+	// revision of the disk records. The rest is uptime_date.go's.
 	memory []byte
 	// inherited says that an earlier process had armed it.
 	inherited bool

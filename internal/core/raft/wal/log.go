@@ -114,11 +114,11 @@ func (s *Log) WriteHead(id GroupID, head *replicapb.Head) {
 }
 
 // Clear drops all a group's entries.
-func (s *Log) Clear(id GroupID) { s.writeMark(recordClear, id) }
+func (s *Log) Clear(id GroupID) { s.writeEmptyRecord(recordClear, id) }
 
 // Erase drops a group, with its head.
 func (s *Log) Erase(id GroupID) {
-	s.writeMark(recordErase, id)
+	s.writeEmptyRecord(recordErase, id)
 	delete(s.kept, id)
 }
 
@@ -129,7 +129,7 @@ func (s *Log) WritePadding() {
 	}
 }
 
-func (s *Log) writeMark(kind uint64, id GroupID) {
+func (s *Log) writeEmptyRecord(kind uint64, id GroupID) {
 	s.record(kind, id, func(b []byte) []byte { return b })
 }
 

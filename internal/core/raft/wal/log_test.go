@@ -55,7 +55,7 @@ func recycle(t *testing.T, fs vfs.FS, payload []byte, padding int) *Log {
 func TestAPayloadInARecycledSegmentCannotPassForARecord(t *testing.T) {
 	const forgedGroup = 9
 	rehearsal := recycle(t, memfs.New(), make([]byte, testSegmentBytes), 0)
-	rehearsal.writeMark(recordClear, forgedGroup)
+	rehearsal.writeEmptyRecord(recordClear, forgedGroup)
 	forged := rehearsal.waiting[0].data
 
 	for padding := range 4 * len(forged) {

@@ -16,9 +16,9 @@ type replay struct {
 	logger *slog.Logger
 	groups map[GroupID]*replayed
 	gaps   int
-	// watch is for the segment that is being read. marksWrites says that the end of some write has been seen.
+	// watch is for the segment that is being read. sawWriteEnd says that the end of some write has been seen.
 	watch       tearWatch
-	marksWrites bool
+	sawWriteEnd bool
 	// retired is the last segment that the log says it can do without.
 	retired uint32
 	// cutOff has the entries that lie past the end of a segment. See readCutOff.

@@ -39,7 +39,7 @@ func (s *Log) NewestBeyond(bytes int64) uint32 {
 // Retire lets the segments be reused, once the heads that no longer need them are durable, and none keeps them
 // (replica/kept.go).
 func (s *Log) Retire(through uint32) {
-	s.writeMark(recordRetired, GroupID(through))
+	s.writeEmptyRecord(recordRetired, GroupID(through))
 	n := through + 1 - s.segments[0].number
 	s.retired = append(s.retired, s.segments[:n]...)
 	s.segments = s.segments[n:]

@@ -29,7 +29,7 @@ func (s *Log) endWrite(w *write) {
 // WriteFollowUp appends a write whose only use is to follow the one that has just been synced.
 func (s *Log) WriteFollowUp() {
 	s.WritePadding()
-	s.writeMark(recordPadding, 0) // Small segments take no padding.
+	s.writeEmptyRecord(recordPadding, 0) // Small segments take no padding.
 }
 
 // tearWatch judges the gaps of one segment, as it is replayed.
@@ -59,7 +59,7 @@ func (r *replay) see(body []byte) {
 		w.recovered++
 	}
 	if began := d.Number(); kind == recordPadding && began != 0 {
-		r.marksWrites = true
+		r.sawWriteEnd = true
 		if w.first != nil {
 			w.ended, w.spoiled = true, w.spoiled || began-1 > uint64(w.first.Offset)
 		}
@@ -71,7 +71,7 @@ func (r *replay) see(body []byte) {
 func (r *replay) judgeGaps(mayBeTorn bool) {
 	switch w := r.watch; {
 	case w.first == nil:
-	case mayBeTorn && r.marksWrites && !w.spoiled:
+	case mayBeTorn && r.sawWriteEnd && !w.spoiled:
 		r.store.AtOpen.Tears = append(r.store.AtOpen.Tears, tear{*w.first, w.recovered})
 	default:
 		r.store.AtOpen.Damaged = true

@@ -26,7 +26,7 @@ import (
 //  6. A directory that may have forgotten revocations grants nothing until it has recorded that it has caught up.
 //  7. Only a controller that has passed a barrier since it was asked tells the other region that it has caught up.
 //
-// namesakes.go has the rules for a region that has two directories.
+// second_directory.go has the rules for a region that has two directories.
 
 // caughtUpName names the document that has the nonce of the last restart after which the directory caught up on
 // credentials.

@@ -6,16 +6,16 @@ import (
 	"tidewell.dev/homeport/internal/core/region/directory/directorypb"
 )
 
-// feedHistory is how many deltas a feed keeps. A reader who is further behind gets the whole cluster map.
-const feedHistory = 32
+// keptDeltas is how many deltas a feed keeps. A reader who is further behind gets the whole cluster map.
+const keptDeltas = 32
 
 // feed is a published cluster map with its latest changes. Every node keeps the changes, so that when it
 // becomes the controller it goes on from the edition that the others have and sends nobody a whole cluster map.
 type feed struct {
 	clusterMap *clusterMap
 	edition    uint64 // zero only if the cluster map is empty
-	history    []*directorypb.Delta
-	// pinned has editions that readers may be fetching. By the time that they have one, the history may not reach it.
+	recent     []*directorypb.Delta
+	// pinned has editions that readers may be fetching. By the time that they have one, the recent deltas may not reach it.
 	pinned []pinnedEdition
 	// fetcher is for the feed's own next edition. Any other change cancels it.
 	fetcher fetcher
@@ -38,7 +38,7 @@ func (f *feed) publish(next *clusterMap, edition uint64) bool {
 	change, ok := difference(f.clusterMap, next)
 	switch {
 	case !ok:
-		f.history = nil
+		f.recent = nil
 	case isEmpty(change) && next.Version == f.clusterMap.Version:
 		return false
 	default:
@@ -54,8 +54,8 @@ func (f *feed) since(edition uint64) []*directorypb.Delta {
 	if edition == f.edition || f.edition == 0 {
 		return nil
 	}
-	if at := slices.IndexFunc(f.history, func(d *directorypb.Delta) bool { return d.From == edition }); at >= 0 {
-		return f.history[at:]
+	if at := slices.IndexFunc(f.recent, func(d *directorypb.Delta) bool { return d.From == edition }); at >= 0 {
+		return f.recent[at:]
 	}
 	if at := slices.IndexFunc(f.pinned, func(p pinnedEdition) bool { return p.edition == edition }); at >= 0 {
 		if change, ok := difference(f.pinned[at].clusterMap, f.clusterMap); ok {
@@ -77,7 +77,7 @@ func (f *feed) follow(deltas []*directorypb.Delta) {
 		case 0:
 			f.clusterMap = amended(&clusterMap{}, d.Change)
 			f.edition = d.To
-			f.history = nil
+			f.recent = nil
 		case f.edition:
 			f.clusterMap, f.edition = amended(f.clusterMap, d.Change), d.To
 			f.remember(d)
@@ -90,6 +90,6 @@ func (f *feed) follow(deltas []*directorypb.Delta) {
 
 func (f *feed) remember(d *directorypb.Delta) {
 	if d.From != 0 {
-		f.history = append(f.history[max(0, len(f.history)+1-feedHistory):], d)
+		f.recent = append(f.recent[max(0, len(f.recent)+1-keptDeltas):], d)
 	}
 }

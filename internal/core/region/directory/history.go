@@ -29,11 +29,11 @@ func (s *Service) ProvedRestart() uint64 { return s.state.counters.ProvedRestart
 // MajorityMetAt is replica.Group.MajorityMetAt. Call it at the leader.
 func (s *Service) MajorityMetAt() machine.Instant { return s.state.group.MajorityMetAt() }
 
-// MarkUptime is replica.Host.MarkUptime.
-func (s *Service) MarkUptime(date time.Time) { s.host.MarkUptime(date) }
+// KeepUptimeDate is replica.Host.KeepUptimeDate.
+func (s *Service) KeepUptimeDate(date time.Time) { s.host.KeepUptimeDate(date) }
 
-// UptimeMark is replica.Host.UptimeMark.
-func (s *Service) UptimeMark() (date time.Time, kept bool) { return s.host.UptimeMark() }
+// UptimeDate is replica.Host.UptimeDate.
+func (s *Service) UptimeDate() (date time.Time, kept bool) { return s.host.UptimeDate() }
 
 // PresumedWholeSince reports whether the directory has lost nothing since an earlier history, if the standing word is
 // true that no disk is ever restored.

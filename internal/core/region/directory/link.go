@@ -153,7 +153,7 @@ func (st *controller) offered(from machine.Peer, e *directorypb.Exchange) {
 		st.pull(from)
 	})
 	if e.Leading && e.Edition == st.remote.edition {
-		l.founding = remoteFounding{e.Founding, e.Speaks, e.NamesakeMayRun}
+		l.founding = remoteFounding{e.Founding, e.Speaks, e.SecondDirectoryMayRun}
 	} else if st.remote.edition != before {
 		l.founding = remoteFounding{}
 	}

@@ -90,10 +90,10 @@ func TestAReaderGoesOnFromAnEditionThatItWasLongInFetching(t *testing.T) {
 	}
 	grow(1)
 	f.pin(1)
-	for i := 2; i < 2*feedHistory; i++ {
+	for i := 2; i < 2*keptDeltas; i++ {
 		grow(i)
 	}
-	if deltas := f.since(1); len(deltas) != 1 || deltas[0].From != 1 || len(deltas[0].Change.Credentials) != 2*feedHistory-2 {
+	if deltas := f.since(1); len(deltas) != 1 || deltas[0].From != 1 || len(deltas[0].Change.Credentials) != 2*keptDeltas-2 {
 		t.Errorf("it is sent %v", deltas)
 	}
 }

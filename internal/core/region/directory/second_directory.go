@@ -7,7 +7,7 @@ import (
 	"tidewell.dev/homeport/internal/core/region/directory/directorypb"
 )
 
-// A region can have two directories at once: one on the machines that it has moved to, and a namesake on empty or old
+// A region can have two directories at once: one on the machines that it has moved to, and a second on empty or old
 // disks elsewhere. Neither sees the other's nodes or credentials. The lease decides which of them speaks for the
 // region, and credentials follow it:
 //
@@ -31,8 +31,8 @@ type Foundings struct {
 	// Remote is the incarnation of the other region's directory that this one deals with, or zero if there has been
 	// none.
 	Remote uint64
-	// NamesakeMayRun says that a directory of either region was replaced, and that nobody has seen its machines stop.
-	NamesakeMayRun bool
+	// SecondDirectoryMayRun says that a directory of either region was replaced, and that nobody has seen its machines stop.
+	SecondDirectoryMayRun bool
 }
 
 // SetFoundings names the source of that.
@@ -47,15 +47,15 @@ func (s *Service) TakingOffice() bool {
 // remoteFounding is what the other region's leader said of itself, with the edition of its cluster map that this
 // controller has.
 type remoteFounding struct {
-	incarnation            uint64
-	speaks, namesakeMayRun bool
+	incarnation                   uint64
+	speaks, secondDirectoryMayRun bool
 }
 
 func (st *controller) describeFounding(e *directorypb.Exchange) {
 	f := st.foundings()
 	e.Founding = st.Restart().Nonce
 	e.Speaks = f.Speaks && st.published
-	e.NamesakeMayRun = f.NamesakeMayRun
+	e.SecondDirectoryMayRun = f.SecondDirectoryMayRun
 }
 
 func (st *controller) dealsWith(incarnation uint64) bool {
@@ -75,8 +75,8 @@ func (st *controller) cannotEndSecrets() error {
 	switch {
 	case !f.Speaks:
 		return errors.New("the other region has not confirmed that this directory speaks for its region; mend the link, or run `homeport recover`")
-	case f.NamesakeMayRun:
-	case st.link.founding.namesakeMayRun && st.remoteSpeaks():
+	case f.SecondDirectoryMayRun:
+	case st.link.founding.secondDirectoryMayRun && st.remoteSpeaks():
 		region = region.Other()
 	default:
 		return nil

@@ -10,7 +10,7 @@ import (
 	"tidewell.dev/homeport/internal/machine"
 )
 
-// Nodes report what each replica does and holds. The controller keeps a history of that, and asks placement.Relieve
+// Nodes report what each replica does and holds. The controller keeps the last periods of that, and asks placement.Relieve
 // whether a shard should change cells. None of it is replicated, so a new controller first watches for a while.
 
 // WorkCounter gives a count that rises with the work of a node's replica of a shard. It is not usual while the replica
@@ -62,7 +62,7 @@ func (a *agent) measureWork(now machine.Instant) *directorypb.Work {
 // resized reports whether a replica's size is worth telling the controller again.
 func resized(told, now uint64) bool { return max(told, now)-min(told, now) > told/16+64<<10 }
 
-// weigher is the controller's history of the shards' work.
+// weigher is the controller's record of the shards' work.
 type weigher struct {
 	period cooldown
 	work   [][]float64 // in the cluster map's order; the latest period first
@@ -83,7 +83,7 @@ func (st *controller) weigh(now machine.Instant) {
 	}
 }
 
-// recordWork adds a period to the history. It begins the history again while a node is down or the region is catching
+// recordWork adds a period to the record. It begins again while a node is down or the region is catching
 // up: the work of such a time says little, and copying would only add to it.
 func (st *controller) recordWork(now machine.Instant) {
 	groups, byShard := st.shardGroups(), map[uint32]float64{}
@@ -142,7 +142,7 @@ func (st *controller) relieve() {
 		}
 	}
 	copy(st.goal.groups, relieved)
-	st.setWeighed(st.weighedMark())
+	st.setWeighed(st.weighedStamp())
 }
 
 func (st *controller) diskOf(node string) placement.Disk {
@@ -161,18 +161,18 @@ func (st *controller) diskOf(node string) placement.Disk {
 // many, no controller evens the cells' numbers of shards, which would undo those moves. To lose it costs only copying.
 const weighedDocument = "weighed"
 
-func (st *controller) weighedMark() []byte { return []byte(strconv.Itoa(len(st.goal.nodes))) }
+func (st *controller) weighedStamp() []byte { return []byte(strconv.Itoa(len(st.goal.nodes))) }
 
-func (st *controller) setWeighed(mark []byte) {
-	if was, version := st.Document(weighedDocument); !slices.Equal(was, mark) {
-		st.Swap(weighedDocument, version, mark, func(error) {})
+func (st *controller) setWeighed(stamp []byte) {
+	if was, version := st.Document(weighedDocument); !slices.Equal(was, stamp) {
+		st.Swap(weighedDocument, version, stamp, func(error) {})
 	}
 }
 
 // arrange returns where the shards should be, on the goal's nodes.
 func (st *controller) arrange(groups [][]string) [][]string {
 	st.weigher.work = nil
-	if mark, _ := st.Document(weighedDocument); slices.Equal(mark, st.weighedMark()) {
+	if stamp, _ := st.Document(weighedDocument); slices.Equal(stamp, st.weighedStamp()) {
 		return placement.ArrangeWithinCells(st.goal.nodes, groups)
 	}
 	st.setWeighed(nil)

@@ -141,8 +141,8 @@ func (l *leadership) dryRun(j *job, done func(total uint64, err *pb.Error)) {
 		shards = shards[1:]
 		order := j.order(shard)
 		order.DryRun = true
-		l.shards.Move(shard, order, func(tenants uint64, mark ownership.Mark, err *pb.Error) {
-			j.record.ShardTerms[shard], j.record.LastOrders[shard] = uint64(mark.Term), mark.LastOrder
+		l.shards.Move(shard, order, func(tenants uint64, point ownership.OrderPoint, err *pb.Error) {
+			j.record.ShardTerms[shard], j.record.LastOrders[shard] = uint64(point.Term), point.LastOrder
 			answered(tenants, err)
 		})
 	}

@@ -34,7 +34,7 @@ type Shards interface {
 	Survey(done func([]*pb.ShardStatus))
 	// Move has a shard carry out an order, once however often it is sent. done runs when the other
 	// region has it, with the number of tenants that it concerns and how it found the shard.
-	Move(shard uint32, order ownership.Order, done func(tenants uint64, mark ownership.Mark, err *pb.Error))
+	Move(shard uint32, order ownership.Order, done func(tenants uint64, point ownership.OrderPoint, err *pb.Error))
 	// Do serves any request.
 	Do(actor string, r *pb.Request, reply func(*pb.Response))
 }

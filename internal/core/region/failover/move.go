@@ -42,9 +42,9 @@ type try struct {
 }
 
 func (j *job) order(shard uint32) ownership.Order {
-	var since ownership.Mark
+	var since ownership.OrderPoint
 	if terms, orders := j.record.GetShardTerms(), j.record.GetLastOrders(); int(shard) < min(len(terms), len(orders)) {
-		since = ownership.Mark{Term: ownership.Term(terms[shard]), LastOrder: orders[shard]}
+		since = ownership.OrderPoint{Term: ownership.Term(terms[shard]), LastOrder: orders[shard]}
 	}
 	return ownership.Order{
 		Since:    since,
@@ -156,7 +156,7 @@ func (l *leadership) dispatch(j *job, overtaken bool) {
 		j.busy++
 		order := j.order(shard)
 		order.Cancel = overtaken || t.refusal != nil
-		l.shards.Move(shard, order, func(tenants uint64, now ownership.Mark, err *pb.Error) {
+		l.shards.Move(shard, order, func(tenants uint64, now ownership.OrderPoint, err *pb.Error) {
 			// The answer may have come at once, in the middle of this loop.
 			l.m.Soon(func() {
 				if !l.over() && j.running() {
@@ -170,7 +170,7 @@ func (l *leadership) dispatch(j *job, overtaken bool) {
 
 // answered takes a shard's answer. A timeout or a cut ends nothing: the order may be in the shard's
 // log already, and only asking again can tell. Nor does a refusal that may not last, until the shard has cancelled the order.
-func (j *job) answered(now machine.Instant, shard uint32, tenants uint64, mark ownership.Mark, err *pb.Error) {
+func (j *job) answered(now machine.Instant, shard uint32, tenants uint64, point ownership.OrderPoint, err *pb.Error) {
 	t, o := j.tries[shard], j.record.GetOperation()
 	t.busy, t.ended = false, now
 	j.busy--
@@ -180,15 +180,15 @@ func (j *job) answered(now machine.Instant, shard uint32, tenants uint64, mark o
 		t.conflicts = 0
 	}
 	since := j.order(shard).Since.Term
-	takenOver := since != 0 && mark.Term > since
+	takenOver := since != 0 && point.Term > since
 	switch {
-	case err == nil && mark.Unfinished:
+	case err == nil && point.Unfinished:
 		t.ended = 0 // The next step need not wait for a tick.
 		return
 	case err == nil:
 		o.Done += tenants
 		o.Total, o.Detail = max(o.GetTotal(), o.GetDone()), ""
-		j.noteTakenBack(shard, mark.Term)
+		j.noteTakenBack(shard, point.Term)
 	case err.GetCode() == pb.Code_CODE_NOT_FOUND:
 		why := fmt.Sprintf("shard %d cannot tell whether it moved its tenants: %s; see where they are, and order again", shard, err.GetDetail())
 		j.record.Forgotten = cmp.Or(j.record.GetForgotten(), why)

@@ -90,7 +90,7 @@ func (l *leadership) begin(record *failoverpb.Record, tenants []string) *job {
 	return j
 }
 
-// latestID ends with a mark of the leadership, since a directory that is back on old disks gives out its serials again.
+// latestID ends with a tag of the leadership, since a directory that is back on old disks gives out its serials again.
 func (l *leadership) latestID() string {
 	return fmt.Sprintf("%s-%d-%08x", l.region.Name(), l.serial, uint32(l.m.Self().BootID+l.raftTerm))
 }
@@ -174,7 +174,7 @@ func (l *leadership) sweep() {
 // Operation answers from the directory, so that what a caller has seen never goes back.
 func (d *Driver) Operation(id string) *pb.Response {
 	rest, ours := strings.CutPrefix(id, d.region.Name()+"-")
-	digits, _, _ := strings.Cut(rest, "-") // Those of release 0.1.0 have no mark.
+	digits, _, _ := strings.Cut(rest, "-") // Those of release 0.1.0 have no tag.
 	if serial, err := strconv.ParseUint(digits, 10, 64); ours && err == nil {
 		if o := d.load(recordName(serial)).GetOperation(); o.GetId() == id {
 			return operationResponse(o)

@@ -171,7 +171,7 @@ func (k *keeper) endWait(now machine.Instant, c *leasepb.LeaseRecord) *amendment
 	if now.Sub(k.awake) < listen || !k.epochBumpAgreed() || !k.forgottenLeasesOver(now) {
 		return nil
 	}
-	if k.namesakeWrites(now) || k.witnessMayServeAnother(now) || !k.formerLeaseOver(now) {
+	if k.secondDirectoryWrites(now) || k.witnessMayServeAnother(now) || !k.formerLeaseOver(now) {
 		return nil
 	}
 	k.noteWordOfRecovery(now, c)

@@ -16,7 +16,7 @@ import (
 //     records that it may still run. So does a directory that hears of it from the witness. Only an operator's word ends that.
 //     The other region keeps a copy of the record, and makes it its own if the first restarts on disks that may lack it.
 //
-// directory/namesakes.go says what follows for credentials.
+// directory/second_directory.go says what follows for credentials.
 
 // foundings only looks: a leadership that has yet to begin speaks for nobody.
 func (s *Service) foundings() directory.Foundings {
@@ -26,10 +26,10 @@ func (s *Service) foundings() directory.Foundings {
 	}
 	k := l.keeper
 	return directory.Foundings{
-		Speaks:         !k.waiting() && !k.mayBeReplaced(s.m.Now(), s.directory.VoterAddresses()),
-		InForce:        !k.waiting() && k.isAcknowledged(s.m.Now()),
-		Remote:         k.leaseRecord.GetRemoteFounding().GetIncarnation(),
-		NamesakeMayRun: k.leaseRecord.GetNamesakeMayRun(),
+		Speaks:                !k.waiting() && !k.mayBeReplaced(s.m.Now(), s.directory.VoterAddresses()),
+		InForce:               !k.waiting() && k.isAcknowledged(s.m.Now()),
+		Remote:                k.leaseRecord.GetRemoteFounding().GetIncarnation(),
+		SecondDirectoryMayRun: k.leaseRecord.GetSecondDirectoryMayRun(),
 	}
 }
 
@@ -46,10 +46,10 @@ func (k *keeper) mayBeReplaced(now machine.Instant, seats []string) bool {
 	return k.isUnseen(seats) || k.supplanted() || k.disownedUntil > k.remoteHeard.Add(contactTimeout)
 }
 
-// noteNamesake records that the witness has heard from another founding of this region, and reports whether that was news.
-func (k *keeper) noteNamesake(now machine.Instant, c *leasepb.LeaseRecord) bool {
-	news := k.namesakeWrites(now) && !c.GetNamesakeMayRun()
-	c.NamesakeMayRun = c.GetNamesakeMayRun() || news
+// noteSecondDirectory records that the witness has heard from another founding of this region, and reports whether that was news.
+func (k *keeper) noteSecondDirectory(now machine.Instant, c *leasepb.LeaseRecord) bool {
+	news := k.secondDirectoryWrites(now) && !c.GetSecondDirectoryMayRun()
+	c.SecondDirectoryMayRun = c.GetSecondDirectoryMayRun() || news
 	return news
 }
 
@@ -66,7 +66,7 @@ func (s *Service) VouchReplaced(done func(*pb.Error)) {
 		return
 	}
 	c := l.keeper.leaseRecord.CloneVT()
-	c.NamesakeMayRun = false
+	c.SecondDirectoryMayRun = false
 	s.directory.Swap(leaseRecordName, l.version, codec.Encode(c), answerOnceRecorded(done))
 }
 

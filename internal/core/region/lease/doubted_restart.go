@@ -28,18 +28,18 @@ type lastRestart struct {
 	witnessKnew bool
 }
 
-// markUptime runs at each tick.
-func (s *Service) markUptime(now machine.Instant) {
+// keepUptimeDate runs at each tick.
+func (s *Service) keepUptimeDate(now machine.Instant) {
 	if share := &s.view.share; share.present(now) {
-		s.directory.MarkUptime(s.m.Wall().Add(share.continuousUptime.Sub(now) - uptimeLasts))
+		s.directory.KeepUptimeDate(s.m.Wall().Add(share.continuousUptime.Sub(now) - uptimeLasts))
 	}
 }
 
 // lastRestart runs as a leadership begins. A calendar that has gone back hides nothing.
 func (s *Service) lastRestart() lastRestart {
 	r, now := lastRestart{provedRestart: s.directory.ProvedRestart()}, s.m.Wall()
-	from, kept := s.directory.UptimeMark()
-	if from.UnixMilli() == 0 && s.view.link.startedInTime { // This machine has rebooted, and has no mark.
+	from, kept := s.directory.UptimeDate()
+	if from.UnixMilli() == 0 && s.view.link.startedInTime { // This machine has rebooted, and has no date.
 		from = now.Add(s.view.link.lastLed.Sub(s.m.Now()))
 	}
 	// The voters may have waited for a latecomer since they met. They were not running elsewhere meanwhile.

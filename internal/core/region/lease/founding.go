@@ -55,8 +55,8 @@ type foundings struct {
 	disownedUntil machine.Instant
 	// witnessDisownedUntil is the same for the witness. Only the status goes by it.
 	witnessDisownedUntil machine.Instant
-	// namesakeUntil is when the lease of another founding of this region is over, as of the witness's latest word of one.
-	namesakeUntil machine.Instant
+	// secondDirectoryUntil is when the lease of another founding of this region is over, as of the witness's latest word of one.
+	secondDirectoryUntil machine.Instant
 	// supplantedAt is when the latest ask was made to which the other region answered that it keeps to a rival of this founding.
 	supplantedAt machine.Instant
 	// wordGiven is when the last amendment that rests on an operator's word was proposed, or zero.
@@ -178,9 +178,9 @@ func (k *keeper) amendFounding(now machine.Instant, c *leasepb.LeaseRecord) *ame
 		c.ReplacedFoundings = append(replaced[max(0, len(replaced)+1-rememberedFoundings):], c.GetRemoteFounding().GetIncarnation())
 		if !displaces(f, c.GetRemoteFounding()) {
 			c.Ousted = c.GetRemoteFounding()
-			c.NamesakeMayRun = c.GetNamesakeMayRun() || k.answererClaim != claimOfOperator || !k.answererWaits
+			c.SecondDirectoryMayRun = c.GetSecondDirectoryMayRun() || k.answererClaim != claimOfOperator || !k.answererWaits
 		}
-		c.NamesakeMayRun = c.GetNamesakeMayRun() || c.GetRemoteNamesakeMayRun() // The new one may have forgotten it.
+		c.SecondDirectoryMayRun = c.GetSecondDirectoryMayRun() || c.GetRemoteSecondDirectoryMayRun() // The new one may have forgotten it.
 		c.RemoteFounding, c.PredecessorLingers = f, true
 		c.PredecessorMayRun = true
 		c.Replacements++
@@ -193,11 +193,11 @@ func (k *keeper) amendFounding(now machine.Instant, c *leasepb.LeaseRecord) *ame
 		c.Supplanted = k.supplanted()
 		return &amendment{leaseRecord: c}
 	}
-	if k.noteNamesake(now, c) {
+	if k.noteSecondDirectory(now, c) {
 		return &amendment{leaseRecord: c, what: "the witness has heard from another directory of this region"}
 	}
-	if told := k.remoteRecord; told != nil && told.GetNamesakeMayRun() != c.GetRemoteNamesakeMayRun() {
-		c.RemoteNamesakeMayRun = told.GetNamesakeMayRun()
+	if told := k.remoteRecord; told != nil && told.GetSecondDirectoryMayRun() != c.GetRemoteSecondDirectoryMayRun() {
+		c.RemoteSecondDirectoryMayRun = told.GetSecondDirectoryMayRun()
 		return &amendment{leaseRecord: c}
 	}
 	if c.GetPredecessorLingers() && now >= k.predecessorUntil {
@@ -237,14 +237,14 @@ func (k *keeper) confirmedDown() bool {
 	return k.order.word == WitnessStoppedToo || k.order.word == RegionDown && (k.twoSites() || k.witnessHasOrder())
 }
 
-// namesakeWrites reports whether the witness has heard from a founding of this region on other machines that may still hold a lease.
+// secondDirectoryWrites reports whether the witness has heard from a founding of this region on other machines that may still hold a lease.
 // This directory then goes on waiting, though the other region would confirm it:
 //
 //  1. East moves its directory, and West has not heard of that, or has forgotten it with its disks.
 //  2. East's former machines start on copies of their disks from before the move. To West, East has only lost power.
 //  3. Nothing is re-seeded, so nothing else waits for the first East's lease.
-func (k *keeper) namesakeWrites(now machine.Instant) bool {
-	return k.waiting() && now < k.namesakeUntil
+func (k *keeper) secondDirectoryWrites(now machine.Instant) bool {
+	return k.waiting() && now < k.secondDirectoryUntil
 }
 
 // foundingNews fills in the bulletin's part on foundings.
@@ -254,7 +254,7 @@ func (k *keeper) foundingNews(now machine.Instant, b *leasepb.Bulletin) *leasepb
 	b.PredecessorLingers = c.GetPredecessorLingers() || !k.remoteIsSole(now)
 	b.MovedUnseen, b.HasMoved = k.movedUnseen(), k.hasMoved() && k.grantsItself(now)
 	b.AwaitsWitness, b.AfterBlackout = k.heldByWitness(now), c.GetAfterBlackout()
-	b.NamesakeMayRun = c.GetNamesakeMayRun()
+	b.SecondDirectoryMayRun = c.GetSecondDirectoryMayRun()
 	b.DoubtedDowntime = c.GetDoubtedDowntime()
 	b.WitnessKeepsNoFile = k.witness.GetKeepsNoFile()
 	b.Disowned = slices.Clip(c.GetReplacedFoundings())
@@ -265,7 +265,7 @@ func (k *keeper) foundingNews(now machine.Instant, b *leasepb.Bulletin) *leasepb
 	}
 	bothWait := k.waiting() && k.lastAnswer.GetWaiting() // as after any power loss, each names the other's last history
 	disowned := now < k.disownedUntil && !bothWait || now < k.witnessDisownedUntil && now >= k.share.expires
-	b.IsDisowned = disowned && now.Sub(max(k.awake, k.remoteHeard)) >= contactTimeout || k.namesakeWrites(now) || k.supplanted()
+	b.IsDisowned = disowned && now.Sub(max(k.awake, k.remoteHeard)) >= contactTimeout || k.secondDirectoryWrites(now) || k.supplanted()
 	return b
 }
 

@@ -266,8 +266,8 @@ func (k *keeper) hearWitness(now machine.Instant, a *leasepb.WitnessAnswer) {
 	k.witnessOutstanding = max(k.witnessOutstanding, now.Add(time.Duration(a.GetOutstanding())))
 	k.noteRetirement()
 	k.noteGranted(now, a.GetOwnOutstanding())
-	if left := time.Duration(a.GetNamesakeOutstanding()); left > 0 {
-		k.namesakeUntil = now.Add(left)
+	if left := time.Duration(a.GetSecondDirectoryOutstanding()); left > 0 {
+		k.secondDirectoryUntil = now.Add(left)
 	}
 	if a.GetGranted() && k.registered() && !k.supplanted() && !k.mayReuseEpochs() && !k.isUnseen(k.seats) {
 		k.share.extend(asked, k.config.Length.lasts())

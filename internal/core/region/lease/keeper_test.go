@@ -26,7 +26,7 @@ func TestEachReasonAloneKeepsARestartedDirectoryWaiting(t *testing.T) {
 	for name, reason := range map[string]func(*keeper, machine.Instant){
 		"it has proposed no epoch bump": func(k *keeper, _ machine.Instant) { k.proposedEpochBumps = 0 },
 		"its epoch bump is not agreed":  func(k *keeper, _ machine.Instant) { k.remoteReservation.Agreed = 0 },
-		"another founding has a lease":  func(k *keeper, now machine.Instant) { k.namesakeUntil = now + 1 },
+		"another founding has a lease":  func(k *keeper, now machine.Instant) { k.secondDirectoryUntil = now + 1 },
 		"a forgotten lease may run": func(k *keeper, now machine.Instant) {
 			k.remoteUnsure = true
 			k.began = now.Add(-Longest.WaitOut()) + 1

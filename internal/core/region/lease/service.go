@@ -134,7 +134,7 @@ func (s *Service) Standing() Standing {
 		MovedUnseen: bulletin.GetMovedUnseen(), Overlapped: bulletin.GetOverlapped(), Unchecked: uncheckedOf(failoverTerm, v.share.region),
 		AwaitsWitness: bulletin.GetAwaitsWitness(), AfterBlackout: bulletin.GetAfterBlackout(), HasMoved: bulletin.GetHasMoved(),
 		RemoteFounding: bulletin.GetRemoteFounding().GetIncarnation(), RestartEpochBumps: min(v.share.restartEpochBumps, failoverTerm.GetEpochBumps()),
-		NamesakeMayRun: bulletin.GetNamesakeMayRun(), WasDeposed: v.share.lastDeposedTerm != 0,
+		SecondDirectoryMayRun: bulletin.GetSecondDirectoryMayRun(), WasDeposed: v.share.lastDeposedTerm != 0,
 
 		WitnessStaysDown:   witness == "down" && now.Sub(max(s.started, v.witnessUpAt)) >= witnessRestartTime,
 		LinkUntried:        v.link.probed == 0 && now.Sub(s.started) < limits.LinkTimeout,
@@ -183,7 +183,7 @@ func (s *Service) tick() {
 	now := s.m.Now()
 	s.proposals[s.m.Self().Name] = proposal{s.config.settings(), now}
 	s.logRefusal()
-	s.markUptime(now)
+	s.keepUptimeDate(now)
 	s.view.link.noteRemoteDirectory(&s.view.share)
 	if l := s.leadership(); l != nil {
 		l.beat()

@@ -87,8 +87,8 @@ type Standing struct {
 	// MayLackOutage says that the region takes over only on an order and a word for its disks, since it may lack what
 	// was written while it was deposed. See catch_up.go.
 	MayLackOutage bool
-	// NamesakeMayRun says that a directory was replaced on machines that nobody has seen stop. See credentials.go.
-	NamesakeMayRun bool
+	// SecondDirectoryMayRun says that a directory was replaced on machines that nobody has seen stop. See credentials.go.
+	SecondDirectoryMayRun bool
 	// Overlapped says that the region has lately found that it held a lease after the other had taken over.
 	Overlapped bool
 	// WasDeposed says that the region may have been taken over in some term, and so may have done that without finding it. See overlap.go.

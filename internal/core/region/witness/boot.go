@@ -78,7 +78,7 @@ type side struct {
 	writerUntil machine.Instant
 }
 
-// noteWriter runs for an ask from a founding that may hold a lease. See namesakeWrites in lease/founding.go.
+// noteWriter runs for an ask from a founding that may hold a lease. See secondDirectoryWrites in lease/founding.go.
 func (s *side) noteWriter(now machine.Instant, ask *leasepb.Ask) {
 	s.writerUntil = now.Add(lease.Announced(ask.GetLength()).WaitOut())
 	if len(ask.GetSeats()) > 0 {
@@ -278,7 +278,7 @@ func (l *boot) answer(now machine.Instant, r pb.Region, ask *leasepb.Ask) *lease
 func (l *boot) answerWaiting(now machine.Instant, r pb.Region, ask *leasepb.Ask, a *leasepb.WitnessAnswer) {
 	s, other := l.side(r), l.side(r.Other())
 	if now < s.writerUntil && lease.HasQuorumBeyond(s.writerSeats, ask.GetSeats()) {
-		a.NamesakeOutstanding = int64(s.writerUntil.Sub(now))
+		a.SecondDirectoryOutstanding = int64(s.writerUntil.Sub(now))
 	}
 	if s.waited == 0 {
 		s.waitingSince = now

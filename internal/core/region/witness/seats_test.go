@@ -94,7 +94,7 @@ func TestASurvivorThatIsNotServedStillCountsAsAWriter(t *testing.T) {
 	survivor.Seats, survivor.LeaseRecord.FailoverTerm = []string{"d", "e", "f"}, &leasepb.FailoverTerm{Term: 2, Survivor: pb.East}
 	l.noteSurvivor(c.now, pb.East, survivor)
 	waiting.Seats, waiting.Waiting = []string{"a", "b", "c"}, true
-	if a := l.answer(c.now, pb.East, waiting); a.GetNamesakeOutstanding() <= 0 || len(a.GetWriterSeats()) != 3 {
+	if a := l.answer(c.now, pb.East, waiting); a.GetSecondDirectoryOutstanding() <= 0 || len(a.GetWriterSeats()) != 3 {
 		t.Fatalf("a directory on other machines was answered with %v", a)
 	}
 }

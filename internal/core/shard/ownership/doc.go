@@ -41,11 +41,11 @@ type Order struct {
 	Cancel bool
 	// Since, unless zero, is how the dry run found the shard. It carries the order out only in that term, and while it remembers
 	// every order since. If it can no longer tell whether it has carried the order out, it answers not_found.
-	Since Mark
+	Since OrderPoint
 }
 
-// Mark is a point in a shard's history of orders.
-type Mark struct {
+// OrderPoint is how far a shard has come with its orders.
+type OrderPoint struct {
 	Term Term
 	// LastOrder is the last that the shard had carried out, or zero.
 	LastOrder uint64

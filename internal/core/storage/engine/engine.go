@@ -36,9 +36,9 @@ type Config struct {
 	Secret   uint64
 	// ContentBytes, if set, measures what a labelled value holds. The index keeps that, in case the value is lost.
 	ContentBytes func(key, value []byte) uint32
-	// Marks, if set, is shown the values of keys of at most four bytes as they are saved. One of those may decide
-	// whether every page of its space's index has a mark from then on. That key must be the first of its space.
-	Marks func(key, value []byte) (marked, decides bool)
+	// Flags, if set, is shown the values of keys of at most four bytes as they are saved. One of those may decide
+	// whether every page of its space's index has a flag from then on. That key must be the first of its space.
+	Flags func(key, value []byte) (flagged, decides bool)
 }
 
 // Stats say how an engine is coping.

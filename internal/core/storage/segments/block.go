@@ -17,14 +17,14 @@ const runLength = 16
 // An entry is three varints and two strings: how much of its key is the same as the key before, the
 // lengths of the rest and of the payload, and then those. Entries come in runs, and the first of a run has
 // its whole key. After the entries come the offsets of the runs, and their number, in four bytes each.
-// The number may have the mark (mark.go).
+// The number may have the flag (flag.go).
 type block []byte
 
 func (b block) runs() int {
 	if len(b) == 0 {
 		return 0
 	}
-	return int(binary.LittleEndian.Uint32(b[len(b)-4:]) &^ markBit)
+	return int(binary.LittleEndian.Uint32(b[len(b)-4:]) &^ flagBit)
 }
 
 // offsets returns the table of the runs' offsets, and the entries that it points into.

@@ -20,7 +20,7 @@
 // A purge has it empty them all (purge.go).
 // After a start, all are checked in the background (scrub.go). The index is kept twice, and a damaged value is kept
 // until another replica has supplied it (damage.go). Values that must outlive the index have labels (label.go).
-// A warning that must outlive any part of the index is a mark on each page (mark.go).
+// A warning that must outlive any part of the index is a flag on each page (flag.go).
 //
 // # Invariants
 //

@@ -22,8 +22,8 @@ type draft struct {
 	job *engine.Job
 	// compacts says that the job is a compaction, which must leave room for checkpoints.
 	compacts bool
-	// marked says that its pages get the mark (mark.go).
-	marked bool
+	// flagged says that its pages get the flag (flag.go).
+	flagged bool
 
 	// Values live until they are overwritten, bases for some tens of checkpoints, and most deltas until the
 	// next. Kept apart, the short-lived leave segments that empty by themselves.
@@ -57,7 +57,7 @@ func newDraft(from *version, small bool, job *engine.Job) *draft {
 		space: s, pages: make([]page, 0, len(from.pages)+len(from.pages)/16), segments: maps.Clone(from.segments),
 	}
 	d.damaged = map[uint64]bool{}
-	d.marked = from.mayBeMarked()
+	d.flagged = from.mayBeFlagged()
 	if small {
 		d.values, d.deltas = d.bases, d.bases
 	}
@@ -134,7 +134,7 @@ func (d *draft) seal(s *stream, withRoot bool) {
 // A key that is a whole section holds something like a replica's applied index. That changes at every checkpoint, so no
 // other replica has the same value, and the rest is of no use without it. It goes with the deltas, which are mirrored.
 func (d *draft) store(key, value []byte) payload {
-	d.noteMark(key, value)
+	d.noteFlag(key, value)
 	switch {
 	case value == nil:
 		return nil
@@ -263,8 +263,8 @@ func (d *draft) endPage() {
 }
 
 func (d *draft) addPage(base block) {
-	if d.marked {
-		base.mark()
+	if d.flagged {
+		base.flag()
 	}
 	d.separateBases()
 	d.next.pages = append(d.next.pages, page{

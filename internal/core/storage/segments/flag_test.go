@@ -6,21 +6,21 @@ import (
 	"tidewell.dev/homeport/internal/vfs/memfs"
 )
 
-func TestEveryPageHasTheMarkUntilItIsCleared(t *testing.T) {
+func TestEveryPageHasTheFlagUntilItIsCleared(t *testing.T) {
 	fs := memfs.NewCrashable()
 	s := newSubject(t, 1, fs)
-	s.store.marks = func(key, value []byte) (marked, decides bool) { return string(value) == "on", string(key) == "kea" }
-	wantEveryPage := func(marked bool) {
+	s.store.flags = func(key, value []byte) (flagged, decides bool) { return string(value) == "on", string(key) == "kea" }
+	wantEveryPage := func(flagged bool) {
 		t.Helper()
 		restarted := s.reopened(fs.CrashClone(memfs.Crash{}))
 		restarted.holds(restarted.space, s.model)
 		v := restarted.space.current.Load()
-		if len(v.pages) < 5 || restarted.space.MayBeMarked() != marked {
-			t.Fatalf("that a space of %d pages is marked is not %v", len(v.pages), marked)
+		if len(v.pages) < 5 || restarted.space.MayBeFlagged() != flagged {
+			t.Fatalf("that a space of %d pages is flagged is not %v", len(v.pages), flagged)
 		}
 		for i, p := range v.pages {
-			if base, _ := v.fetch(p.base, nil); base.marked() != marked {
-				t.Fatalf("that page %d is marked is not %v", i, marked)
+			if base, _ := v.fetch(p.base, nil); base.flagged() != flagged {
+				t.Fatalf("that page %d is flagged is not %v", i, flagged)
 			}
 		}
 	}

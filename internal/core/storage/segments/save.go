@@ -14,8 +14,8 @@ type checkpoint struct {
 	*draft
 	from    *version
 	dropped []engine.Range // those that do not end before the current page
-	// wasMarked is true of the pages that it begins with.
-	wasMarked    bool
+	// wasFlagged is true of the pages that it begins with.
+	wasFlagged   bool
 	hasReadAhead bool
 
 	changes, survivors, delta blockWriter
@@ -37,7 +37,7 @@ func (s *Space) save(changes engine.Changes) error {
 	}
 	c := checkpoint{draft: newDraft(from, changes.Bytes < large, s.store.NewJob()), from: from, dropped: changes.Dropped}
 
-	c.wasMarked = c.marked
+	c.wasFlagged = c.flagged
 
 	var page int
 	var section engine.Section
@@ -114,7 +114,7 @@ func (v *version) prefetch(h *handle) {
 func (c *checkpoint) revise(index int) {
 	p, changes := c.from.pages[index], c.changes.finish()
 	drops := c.dropsFrom(c.from.span(index))
-	rewrites := drops || p.base == nil || (c.underfull() || c.marked != c.wasMarked) && c.readable(p)
+	rewrites := drops || p.base == nil || (c.underfull() || c.flagged != c.wasFlagged) && c.readable(p)
 	if changes == nil && !rewrites {
 		c.keep(p)
 		return
@@ -156,7 +156,7 @@ func (c *checkpoint) revise(index int) {
 	c.job.Rest()
 }
 
-// readable reports whether a page can fill up the one before it, or have its mark changed.
+// readable reports whether a page can fill up the one before it, or have its flag changed.
 // A damaged page needs neither, and must not fail the checkpoint for it.
 func (c *checkpoint) readable(p page) bool {
 	_, deltaErr := c.from.peek(p.delta, &c.deltaBuffer)

@@ -30,8 +30,8 @@ type Store struct {
 	labelled     func(key []byte) bool
 	contentBytes func(key, value []byte) uint32
 	secret       uint64
-	// marks is for mark.go.
-	marks func(key, value []byte) (marked, decides bool)
+	// flags is for flag.go.
+	flags func(key, value []byte) (flagged, decides bool)
 
 	// gatherer may be nil.
 	gatherer vfs.Gatherer
@@ -84,7 +84,7 @@ func Open(c engine.Config) (*Store, error) {
 	}
 	st.labelled, st.secret = c.Labelled, c.Secret
 	st.contentBytes = c.ContentBytes
-	st.marks, st.gatherer = c.Marks, c.FS.Gatherer()
+	st.flags, st.gatherer = c.Flags, c.FS.Gatherer()
 	st.cache.room = c.MemoryBytes - c.HotBytes
 	st.spare = c.Spare
 	if st.spare == nil {

@@ -8,11 +8,11 @@ import (
 )
 
 // A merged file has a digest of each tenant that wrote the same records over and over (event/digest.go). It stands
-// beside the tenant's lines, and replaces none. It is filed under the tenant's name and a mark that no name has, and
+// beside the tenant's lines, and replaces none. It is filed under the tenant's name and a suffix that no name has, and
 // that sorts before any character which one can have.
 
 const (
-	digestMark = "!"
+	digestSuffix = "!"
 	// A digest is kept if it stands for digestedBytes of lines, and is digestGain times smaller than they are.
 	digestedBytes = 2 << 20
 	digestGain    = 4
@@ -23,8 +23,8 @@ func (r *Reader) Digest(tenant string) (lines []byte, _ error) {
 	if r.Name.Level == 0 {
 		return nil, nil
 	}
-	err := r.Read(tenant+digestMark, func(some []byte) error {
-		lines = append(lines, event.Rename(some, tenant+digestMark, tenant)...)
+	err := r.Read(tenant+digestSuffix, func(some []byte) error {
+		lines = append(lines, event.Rename(some, tenant+digestSuffix, tenant)...)
 		return nil
 	})
 	if _, isHole := errors.AsType[*Hole](err); isHole {
@@ -35,8 +35,8 @@ func (r *Reader) Digest(tenant string) (lines []byte, _ error) {
 
 // TenantAfter returns the first that the file has after a name. With a Hole it returns the next that is known.
 func (r *Reader) TenantAfter(name string) (string, error) {
-	next, err := r.nameAfter(name + digestMark)
-	return strings.TrimSuffix(next, digestMark), err
+	next, err := r.nameAfter(name + digestSuffix)
+	return strings.TrimSuffix(next, digestSuffix), err
 }
 
 // addDigest follows the lines of a tenant, which have been copied from these files.
@@ -64,5 +64,5 @@ func (w *Writer) addDigest(tenant string, parts []*Reader) error {
 	if int64(len(lines))*digestGain > w.tenantBytes {
 		return nil
 	}
-	return w.Add(tenant+digestMark, event.Rename(lines, tenant, tenant+digestMark))
+	return w.Add(tenant+digestSuffix, event.Rename(lines, tenant, tenant+digestSuffix))
 }

@@ -131,7 +131,7 @@ func (r *Reader) FirstOfEachBlock() (tenants []string) {
 		return nil
 	}
 	for _, b := range r.blocks {
-		tenants = append(tenants, strings.TrimSuffix(b.First, digestMark))
+		tenants = append(tenants, strings.TrimSuffix(b.First, digestSuffix))
 	}
 	return tenants
 }

@@ -1110,7 +1110,7 @@ type NodeHeartbeat struct {
 	TurnaroundUs uint32 `protobuf:"varint,5,opt,name=turnaround_us,json=turnaroundUs,proto3" json:"turnaround_us,omitempty"`
 	// Of the groups that it shares with the receiver, those that it would lead badly.
 	Handicaps []*Handicap `protobuf:"bytes,6,rep,name=handicaps,proto3" json:"handicaps,omitempty"`
-	// While its replica of the directory has yet to compare logs: for how long it has heard most voters. See uptime_mark.go.
+	// While its replica of the directory has yet to compare logs: for how long it has heard most voters. See uptime_date.go.
 	MajorityHeardNs int64 `protobuf:"varint,7,opt,name=majority_heard_ns,json=majorityHeardNs,proto3" json:"majority_heard_ns,omitempty"`
 	// A reading of the sender's clock, and the latest of the receiver's that the sender has seen.
 	Clock int64 `protobuf:"varint,20,opt,name=clock,proto3" json:"clock,omitempty"`

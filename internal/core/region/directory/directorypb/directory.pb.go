@@ -1887,12 +1887,12 @@ type Exchange struct {
 	Nonce uint64 `protobuf:"fixed64,5,opt,name=nonce,proto3" json:"nonce,omitempty"`
 	// From a leader: the incarnation of its directory.
 	Founding uint64 `protobuf:"fixed64,6,opt,name=founding,proto3" json:"founding,omitempty"`
-	// The edition is that leader's own, and its directory speaks for its region. See namesakes.go.
+	// The edition is that leader's own, and its directory speaks for its region. See second_directory.go.
 	Speaks bool `protobuf:"varint,7,opt,name=speaks,proto3" json:"speaks,omitempty"`
 	// The sender knows of a replaced directory, of either region, that may still run.
-	NamesakeMayRun bool `protobuf:"varint,8,opt,name=namesake_may_run,json=namesakeMayRun,proto3" json:"namesake_may_run,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	SecondDirectoryMayRun bool `protobuf:"varint,8,opt,name=second_directory_may_run,json=secondDirectoryMayRun,proto3" json:"second_directory_may_run,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *Exchange) Reset() {
@@ -1974,9 +1974,9 @@ func (x *Exchange) GetSpeaks() bool {
 	return false
 }
 
-func (x *Exchange) GetNamesakeMayRun() bool {
+func (x *Exchange) GetSecondDirectoryMayRun() bool {
 	if x != nil {
-		return x.NamesakeMayRun
+		return x.SecondDirectoryMayRun
 	}
 	return false
 }
@@ -2491,7 +2491,7 @@ const file_internal_core_region_directory_directorypb_directory_proto_rawDesc = 
 	"\x06leader\x18\x02 \x01(\tR\x06leader\x12\x16\n" +
 	"\x06voters\x18\x03 \x03(\tR\x06voters\x12\x18\n" +
 	"\aversion\x18\x04 \x01(\x04R\aversion\x12)\n" +
-	"\x10awaited_founders\x18\x05 \x03(\tR\x0fawaitedFounders\"\x87\x02\n" +
+	"\x10awaited_founders\x18\x05 \x03(\tR\x0fawaitedFounders\"\x96\x02\n" +
 	"\bExchange\x12\x17\n" +
 	"\x04pull\x18\x01 \x01(\x06H\x00R\x04pull\x88\x01\x01\x121\n" +
 	"\x06deltas\x18\x02 \x03(\v2\x19.homeport.directory.DeltaR\x06deltas\x12\x18\n" +
@@ -2499,8 +2499,8 @@ const file_internal_core_region_directory_directorypb_directory_proto_rawDesc = 
 	"\aleading\x18\x04 \x01(\bR\aleading\x12\x14\n" +
 	"\x05nonce\x18\x05 \x01(\x06R\x05nonce\x12\x1a\n" +
 	"\bfounding\x18\x06 \x01(\x06R\bfounding\x12\x16\n" +
-	"\x06speaks\x18\a \x01(\bR\x06speaks\x12(\n" +
-	"\x10namesake_may_run\x18\b \x01(\bR\x0enamesakeMayRunB\a\n" +
+	"\x06speaks\x18\a \x01(\bR\x06speaks\x127\n" +
+	"\x18second_directory_may_run\x18\b \x01(\bR\x15secondDirectoryMayRunB\a\n" +
 	"\x05_pull\"s\n" +
 	"\x05Saved\x122\n" +
 	"\x04near\x18\x01 \x01(\v2\x1e.homeport.directory.ClusterMapR\x04near\x126\n" +

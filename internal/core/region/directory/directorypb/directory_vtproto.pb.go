@@ -656,7 +656,7 @@ func (m *Exchange) CloneVT() *Exchange {
 	r.Nonce = m.Nonce
 	r.Founding = m.Founding
 	r.Speaks = m.Speaks
-	r.NamesakeMayRun = m.NamesakeMayRun
+	r.SecondDirectoryMayRun = m.SecondDirectoryMayRun
 	if rhs := m.Pull; rhs != nil {
 		tmpVal := *rhs
 		r.Pull = &tmpVal
@@ -2543,9 +2543,9 @@ func (m *Exchange) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.NamesakeMayRun {
+	if m.SecondDirectoryMayRun {
 		i--
-		if m.NamesakeMayRun {
+		if m.SecondDirectoryMayRun {
 			dAtA[i] = 1
 		} else {
 			dAtA[i] = 0
@@ -3712,7 +3712,7 @@ func (m *Exchange) SizeVT() (n int) {
 	if m.Speaks {
 		n += 2
 	}
-	if m.NamesakeMayRun {
+	if m.SecondDirectoryMayRun {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -7897,7 +7897,7 @@ func (m *Exchange) UnmarshalVT(dAtA []byte) error {
 			m.Speaks = bool(v != 0)
 		case 8:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field NamesakeMayRun", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field SecondDirectoryMayRun", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -7914,7 +7914,7 @@ func (m *Exchange) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-			m.NamesakeMayRun = bool(v != 0)
+			m.SecondDirectoryMayRun = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

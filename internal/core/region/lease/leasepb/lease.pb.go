@@ -335,9 +335,9 @@ type LeaseRecord struct {
 	// When this directory was last confirmed, the other had restarted too. See blackout.go.
 	AfterBlackout bool `protobuf:"varint,72,opt,name=after_blackout,json=afterBlackout,proto3" json:"after_blackout,omitempty"`
 	// A directory of either region was replaced on machines that nobody has seen stop. See credentials.go.
-	NamesakeMayRun bool `protobuf:"varint,80,opt,name=namesake_may_run,json=namesakeMayRun,proto3" json:"namesake_may_run,omitempty"`
+	SecondDirectoryMayRun bool `protobuf:"varint,80,opt,name=second_directory_may_run,json=secondDirectoryMayRun,proto3" json:"second_directory_may_run,omitempty"`
 	// The lease record of remote_founding says that.
-	RemoteNamesakeMayRun bool `protobuf:"varint,81,opt,name=remote_namesake_may_run,json=remoteNamesakeMayRun,proto3" json:"remote_namesake_may_run,omitempty"`
+	RemoteSecondDirectoryMayRun bool `protobuf:"varint,81,opt,name=remote_second_directory_may_run,json=remoteSecondDirectoryMayRun,proto3" json:"remote_second_directory_may_run,omitempty"`
 	// The last term in which this region, as the survivor, was given an operator's word for its disks. See takeover_on_old_disks.go.
 	DisksVouchedIn uint64 `protobuf:"varint,210,opt,name=disks_vouched_in,json=disksVouchedIn,proto3" json:"disks_vouched_in,omitempty"`
 	// The last term in which it was told that the deposed region is gone. See gone.go.
@@ -608,16 +608,16 @@ func (x *LeaseRecord) GetAfterBlackout() bool {
 	return false
 }
 
-func (x *LeaseRecord) GetNamesakeMayRun() bool {
+func (x *LeaseRecord) GetSecondDirectoryMayRun() bool {
 	if x != nil {
-		return x.NamesakeMayRun
+		return x.SecondDirectoryMayRun
 	}
 	return false
 }
 
-func (x *LeaseRecord) GetRemoteNamesakeMayRun() bool {
+func (x *LeaseRecord) GetRemoteSecondDirectoryMayRun() bool {
 	if x != nil {
-		return x.RemoteNamesakeMayRun
+		return x.RemoteSecondDirectoryMayRun
 	}
 	return false
 }
@@ -1900,7 +1900,7 @@ type WitnessAnswer struct {
 	Seats      []string `protobuf:"bytes,51,rep,name=seats,proto3" json:"seats,omitempty"`
 	OtherSeats []string `protobuf:"bytes,52,rep,name=other_seats,json=otherSeats,proto3" json:"other_seats,omitempty"`
 	// To a directory that waits: nanoseconds for which another founding of its own region, on other machines, may still hold a lease.
-	NamesakeOutstanding int64 `protobuf:"varint,53,opt,name=namesake_outstanding,json=namesakeOutstanding,proto3" json:"namesake_outstanding,omitempty"`
+	SecondDirectoryOutstanding int64 `protobuf:"varint,53,opt,name=second_directory_outstanding,json=secondDirectoryOutstanding,proto3" json:"second_directory_outstanding,omitempty"`
 	// To a directory that waits: the seats at which its own region, and the other, were last seen to have a lease.
 	WriterSeats      []string `protobuf:"bytes,70,rep,name=writer_seats,json=writerSeats,proto3" json:"writer_seats,omitempty"`
 	OtherWriterSeats []string `protobuf:"bytes,71,rep,name=other_writer_seats,json=otherWriterSeats,proto3" json:"other_writer_seats,omitempty"`
@@ -2054,9 +2054,9 @@ func (x *WitnessAnswer) GetOtherSeats() []string {
 	return nil
 }
 
-func (x *WitnessAnswer) GetNamesakeOutstanding() int64 {
+func (x *WitnessAnswer) GetSecondDirectoryOutstanding() int64 {
 	if x != nil {
-		return x.NamesakeOutstanding
+		return x.SecondDirectoryOutstanding
 	}
 	return 0
 }
@@ -2552,10 +2552,10 @@ type Bulletin struct {
 	// As in the lease record.
 	OtherGoneIn uint64 `protobuf:"varint,778,opt,name=other_gone_in,json=otherGoneIn,proto3" json:"other_gone_in,omitempty"`
 	// From the lease record.
-	DisksVouchedIn   uint64    `protobuf:"varint,210,opt,name=disks_vouched_in,json=disksVouchedIn,proto3" json:"disks_vouched_in,omitempty"`
-	NamesakeMayRun   bool      `protobuf:"varint,80,opt,name=namesake_may_run,json=namesakeMayRun,proto3" json:"namesake_may_run,omitempty"`
-	AgreedEpochBumps uint64    `protobuf:"varint,162,opt,name=agreed_epoch_bumps,json=agreedEpochBumps,proto3" json:"agreed_epoch_bumps,omitempty"`
-	Recovery         *Recovery `protobuf:"bytes,540,opt,name=recovery,proto3" json:"recovery,omitempty"`
+	DisksVouchedIn        uint64    `protobuf:"varint,210,opt,name=disks_vouched_in,json=disksVouchedIn,proto3" json:"disks_vouched_in,omitempty"`
+	SecondDirectoryMayRun bool      `protobuf:"varint,80,opt,name=second_directory_may_run,json=secondDirectoryMayRun,proto3" json:"second_directory_may_run,omitempty"`
+	AgreedEpochBumps      uint64    `protobuf:"varint,162,opt,name=agreed_epoch_bumps,json=agreedEpochBumps,proto3" json:"agreed_epoch_bumps,omitempty"`
+	Recovery              *Recovery `protobuf:"bytes,540,opt,name=recovery,proto3" json:"recovery,omitempty"`
 	// The witness answers the leader's pings, whether or not it is of use.
 	WitnessAnswers     bool `protobuf:"varint,166,opt,name=witness_answers,json=witnessAnswers,proto3" json:"witness_answers,omitempty"`
 	WitnessKeepsNoFile bool `protobuf:"varint,500,opt,name=witness_keeps_no_file,json=witnessKeepsNoFile,proto3" json:"witness_keeps_no_file,omitempty"`
@@ -2763,9 +2763,9 @@ func (x *Bulletin) GetDisksVouchedIn() uint64 {
 	return 0
 }
 
-func (x *Bulletin) GetNamesakeMayRun() bool {
+func (x *Bulletin) GetSecondDirectoryMayRun() bool {
 	if x != nil {
-		return x.NamesakeMayRun
+		return x.SecondDirectoryMayRun
 	}
 	return false
 }
@@ -2887,7 +2887,7 @@ const file_internal_core_region_lease_leasepb_lease_proto_rawDesc = "" +
 	"\x05dated\x18\xa0\x01 \x01(\bR\x05dated\x12\"\n" +
 	"\frecovered_in\x18\x9c\x04 \x01(\x04R\vrecoveredIn\x12\x1c\n" +
 	"\tunchecked\x18* \x01(\bR\tunchecked\x12!\n" +
-	"\vundelivered\x18\xac\a \x01(\bR\vundelivered\"\x8f\r\n" +
+	"\vundelivered\x18\xac\a \x01(\bR\vundelivered\"\xad\r\n" +
 	"\vLeaseRecord\x12A\n" +
 	"\rfailover_term\x18\x01 \x01(\v2\x1c.homeport.lease.FailoverTermR\ffailoverTerm\x12!\n" +
 	"\vinitialized\x18\xc4\x04 \x03(\x06R\vinitialized\x12\x14\n" +
@@ -2928,9 +2928,9 @@ const file_internal_core_region_lease_leasepb_lease_proto_rawDesc = "" +
 	"supplanted\x12\x1d\n" +
 	"\n" +
 	"seats_left\x18G \x01(\x04R\tseatsLeft\x12%\n" +
-	"\x0eafter_blackout\x18H \x01(\bR\rafterBlackout\x12(\n" +
-	"\x10namesake_may_run\x18P \x01(\bR\x0enamesakeMayRun\x125\n" +
-	"\x17remote_namesake_may_run\x18Q \x01(\bR\x14remoteNamesakeMayRun\x12)\n" +
+	"\x0eafter_blackout\x18H \x01(\bR\rafterBlackout\x127\n" +
+	"\x18second_directory_may_run\x18P \x01(\bR\x15secondDirectoryMayRun\x12D\n" +
+	"\x1fremote_second_directory_may_run\x18Q \x01(\bR\x1bremoteSecondDirectoryMayRun\x12)\n" +
 	"\x10disks_vouched_in\x18\xd2\x01 \x01(\x04R\x0edisksVouchedIn\x12#\n" +
 	"\rother_gone_in\x18\x8a\x06 \x01(\x04R\votherGoneIn\x12=\n" +
 	"\x0eword_overrules\x18I \x01(\v2\x16.homeport.lease.ChoiceR\rwordOverrules\x12/\n" +
@@ -3047,7 +3047,7 @@ const file_internal_core_region_lease_leasepb_lease_proto_rawDesc = "" +
 	"\aunix_ms\x18\b \x01(\x03R\x06unixMsB\v\n" +
 	"\t_word_ageB\x12\n" +
 	"\x10_declaration_ageB\x17\n" +
-	"\x15_predecessors_over_in\"\xe0\a\n" +
+	"\x15_predecessors_over_in\"\xef\a\n" +
 	"\rWitnessAnswer\x12+\n" +
 	"\x05asked\x18\x01 \x01(\v2\x15.homeport.lease.StampR\x05asked\x12A\n" +
 	"\rfailover_term\x18\x02 \x01(\v2\x1c.homeport.lease.FailoverTermR\ffailoverTerm\x12\x18\n" +
@@ -3063,8 +3063,8 @@ const file_internal_core_region_lease_leasepb_lease_proto_rawDesc = "" +
 	"\freplacements\x182 \x01(\x04R\freplacements\x12\x14\n" +
 	"\x05seats\x183 \x03(\tR\x05seats\x12\x1f\n" +
 	"\vother_seats\x184 \x03(\tR\n" +
-	"otherSeats\x121\n" +
-	"\x14namesake_outstanding\x185 \x01(\x03R\x13namesakeOutstanding\x12!\n" +
+	"otherSeats\x12@\n" +
+	"\x1csecond_directory_outstanding\x185 \x01(\x03R\x1asecondDirectoryOutstanding\x12!\n" +
 	"\fwriter_seats\x18F \x03(\tR\vwriterSeats\x12,\n" +
 	"\x12other_writer_seats\x18G \x03(\tR\x10otherWriterSeats\x12'\n" +
 	"\x0fown_outstanding\x18H \x01(\x03R\x0eownOutstanding\x12\x18\n" +
@@ -3116,7 +3116,7 @@ const file_internal_core_region_lease_leasepb_lease_proto_rawDesc = "" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12+\n" +
 	"\x05asked\x18\x03 \x01(\v2\x15.homeport.lease.StampR\x05asked\x12*\n" +
 	"\x03ask\x18\x04 \x01(\v2\x18.homeport.lease.GrantAskR\x03ask\x12.\n" +
-	"\x06grants\x18\x05 \x01(\v2\x16.homeport.lease.GrantsR\x06grants\"\xbd\t\n" +
+	"\x06grants\x18\x05 \x01(\v2\x16.homeport.lease.GrantsR\x06grants\"\xcc\t\n" +
 	"\bBulletin\x12*\n" +
 	"\x11old_lease_expired\x18\x01 \x01(\bR\x0foldLeaseExpired\x12\x18\n" +
 	"\awaiting\x18\x02 \x01(\bR\awaiting\x12\x18\n" +
@@ -3146,8 +3146,8 @@ const file_internal_core_region_lease_leasepb_lease_proto_rawDesc = "" +
 	"\thas_moved\x18H \x01(\bR\bhasMoved\x12'\n" +
 	"\x0fmay_lack_outage\x18\xac\a \x01(\bR\rmayLackOutage\x12#\n" +
 	"\rother_gone_in\x18\x8a\x06 \x01(\x04R\votherGoneIn\x12)\n" +
-	"\x10disks_vouched_in\x18\xd2\x01 \x01(\x04R\x0edisksVouchedIn\x12(\n" +
-	"\x10namesake_may_run\x18P \x01(\bR\x0enamesakeMayRun\x12-\n" +
+	"\x10disks_vouched_in\x18\xd2\x01 \x01(\x04R\x0edisksVouchedIn\x127\n" +
+	"\x18second_directory_may_run\x18P \x01(\bR\x15secondDirectoryMayRun\x12-\n" +
 	"\x12agreed_epoch_bumps\x18\xa2\x01 \x01(\x04R\x10agreedEpochBumps\x125\n" +
 	"\brecovery\x18\x9c\x04 \x01(\v2\x18.homeport.lease.RecoveryR\brecovery\x12(\n" +
 	"\x0fwitness_answers\x18\xa6\x01 \x01(\bR\x0ewitnessAnswers\x122\n" +

@@ -90,8 +90,8 @@ func (m *LeaseRecord) CloneVT() *LeaseRecord {
 	r.Supplanted = m.Supplanted
 	r.SeatsLeft = m.SeatsLeft
 	r.AfterBlackout = m.AfterBlackout
-	r.NamesakeMayRun = m.NamesakeMayRun
-	r.RemoteNamesakeMayRun = m.RemoteNamesakeMayRun
+	r.SecondDirectoryMayRun = m.SecondDirectoryMayRun
+	r.RemoteSecondDirectoryMayRun = m.RemoteSecondDirectoryMayRun
 	r.DisksVouchedIn = m.DisksVouchedIn
 	r.OtherGoneIn = m.OtherGoneIn
 	r.WordOverrules = m.WordOverrules.CloneVT()
@@ -549,7 +549,7 @@ func (m *WitnessAnswer) CloneVT() *WitnessAnswer {
 	r.Quiet = m.Quiet
 	r.Outstanding = m.Outstanding
 	r.Replacements = m.Replacements
-	r.NamesakeOutstanding = m.NamesakeOutstanding
+	r.SecondDirectoryOutstanding = m.SecondDirectoryOutstanding
 	r.OwnOutstanding = m.OwnOutstanding
 	r.Disowns = m.Disowns
 	r.Retired = m.Retired
@@ -708,7 +708,7 @@ func (m *Bulletin) CloneVT() *Bulletin {
 	r.MayLackOutage = m.MayLackOutage
 	r.OtherGoneIn = m.OtherGoneIn
 	r.DisksVouchedIn = m.DisksVouchedIn
-	r.NamesakeMayRun = m.NamesakeMayRun
+	r.SecondDirectoryMayRun = m.SecondDirectoryMayRun
 	r.AgreedEpochBumps = m.AgreedEpochBumps
 	r.Recovery = m.Recovery.CloneVT()
 	r.WitnessAnswers = m.WitnessAnswers
@@ -1094,9 +1094,9 @@ func (m *LeaseRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xf0
 	}
-	if m.RemoteNamesakeMayRun {
+	if m.RemoteSecondDirectoryMayRun {
 		i--
-		if m.RemoteNamesakeMayRun {
+		if m.RemoteSecondDirectoryMayRun {
 			dAtA[i] = 1
 		} else {
 			dAtA[i] = 0
@@ -1106,9 +1106,9 @@ func (m *LeaseRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x88
 	}
-	if m.NamesakeMayRun {
+	if m.SecondDirectoryMayRun {
 		i--
-		if m.NamesakeMayRun {
+		if m.SecondDirectoryMayRun {
 			dAtA[i] = 1
 		} else {
 			dAtA[i] = 0
@@ -2724,8 +2724,8 @@ func (m *WitnessAnswer) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0xb2
 		}
 	}
-	if m.NamesakeOutstanding != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NamesakeOutstanding))
+	if m.SecondDirectoryOutstanding != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SecondDirectoryOutstanding))
 		i--
 		dAtA[i] = 0x3
 		i--
@@ -3330,9 +3330,9 @@ func (m *Bulletin) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xc0
 	}
-	if m.NamesakeMayRun {
+	if m.SecondDirectoryMayRun {
 		i--
-		if m.NamesakeMayRun {
+		if m.SecondDirectoryMayRun {
 			dAtA[i] = 1
 		} else {
 			dAtA[i] = 0
@@ -3776,10 +3776,10 @@ func (m *LeaseRecord) SizeVT() (n int) {
 		l = m.WordOverrules.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.NamesakeMayRun {
+	if m.SecondDirectoryMayRun {
 		n += 3
 	}
-	if m.RemoteNamesakeMayRun {
+	if m.RemoteSecondDirectoryMayRun {
 		n += 3
 	}
 	if m.RestartEpochBumps != 0 {
@@ -4375,8 +4375,8 @@ func (m *WitnessAnswer) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
-	if m.NamesakeOutstanding != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.NamesakeOutstanding))
+	if m.SecondDirectoryOutstanding != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.SecondDirectoryOutstanding))
 	}
 	if len(m.WriterSeats) > 0 {
 		for _, s := range m.WriterSeats {
@@ -4627,7 +4627,7 @@ func (m *Bulletin) SizeVT() (n int) {
 	if m.HasMoved {
 		n += 3
 	}
-	if m.NamesakeMayRun {
+	if m.SecondDirectoryMayRun {
 		n += 3
 	}
 	if m.EpochBumpOwed {
@@ -5802,7 +5802,7 @@ func (m *LeaseRecord) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 80:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field NamesakeMayRun", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field SecondDirectoryMayRun", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -5819,10 +5819,10 @@ func (m *LeaseRecord) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-			m.NamesakeMayRun = bool(v != 0)
+			m.SecondDirectoryMayRun = bool(v != 0)
 		case 81:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field RemoteNamesakeMayRun", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field RemoteSecondDirectoryMayRun", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -5839,7 +5839,7 @@ func (m *LeaseRecord) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-			m.RemoteNamesakeMayRun = bool(v != 0)
+			m.RemoteSecondDirectoryMayRun = bool(v != 0)
 		case 174:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field RestartEpochBumps", wireType)
@@ -9296,9 +9296,9 @@ func (m *WitnessAnswer) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 53:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field NamesakeOutstanding", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field SecondDirectoryOutstanding", wireType)
 			}
-			m.NamesakeOutstanding = 0
+			m.SecondDirectoryOutstanding = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -9308,7 +9308,7 @@ func (m *WitnessAnswer) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.NamesakeOutstanding |= int64(b&0x7F) << shift
+				m.SecondDirectoryOutstanding |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -11024,7 +11024,7 @@ func (m *Bulletin) UnmarshalVT(dAtA []byte) error {
 			m.HasMoved = bool(v != 0)
 		case 80:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field NamesakeMayRun", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field SecondDirectoryMayRun", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -11041,7 +11041,7 @@ func (m *Bulletin) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-			m.NamesakeMayRun = bool(v != 0)
+			m.SecondDirectoryMayRun = bool(v != 0)
 		case 120:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field EpochBumpOwed", wireType)
