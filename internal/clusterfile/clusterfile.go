@@ -46,7 +46,7 @@ type Node struct {
 
 // Read reads a cluster.json.
 func Read(path string) (*Layout, error) {
-	content, err := userfile.ReadText(path)
+	content, err := userfile.ReadJSON(path)
 	if err != nil {
 		return nil, err
 	}

@@ -82,7 +82,7 @@ type Sizes struct {
 
 // Read parses the file at path.
 func Read(path string) (*Workload, error) {
-	data, err := userfile.ReadText(path)
+	data, err := userfile.ReadJSON(path)
 	if err != nil {
 		return nil, err
 	}

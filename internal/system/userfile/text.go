@@ -8,12 +8,15 @@ import (
 	"fmt"
 	"io"
 	"os"
+
+	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
 )
 
 // Text returns the UTF-8 in a file as people save it: perhaps gzipped, perhaps with a byte order mark.
 // It names the other usual wrappings, which a parser would blame on the first character.
 func Text(file io.Reader) (io.Reader, error) {
-	const mark = "\xef\xbb\xbf"
+	const byteOrder = "\xef\xbb\xbf"
 	text := bufio.NewReader(file)
 	if begins(text, "\x1f\x8b") {
 		unzipped, err := gzip.NewReader(text)
@@ -27,8 +30,8 @@ func Text(file io.Reader) (io.Reader, error) {
 		return nil, errors.New("the text is UTF-16; save it as UTF-8")
 	case begins(text, "\x28\xb5\x2f\xfd"):
 		return nil, errors.New("the file is compressed with Zstandard; a backup is for `homeport restore`")
-	case begins(text, mark):
-		_, err := text.Discard(len(mark))
+	case begins(text, byteOrder):
+		_, err := text.Discard(len(byteOrder))
 		return text, err
 	}
 	return text, nil
@@ -50,4 +53,20 @@ func ReadText(path string) ([]byte, error) {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
 	return io.ReadAll(text)
+}
+
+// ReadJSON is ReadText for a file that must be one JSON value. If it is not, the error names the line.
+func ReadJSON(path string) ([]byte, error) {
+	text, err := ReadText(path)
+	if err != nil {
+		return nil, err
+	}
+	if len(bytes.TrimSpace(text)) == 0 {
+		return nil, fmt.Errorf("%s is empty", path)
+	}
+	if bad, found := errors.AsType[*jsontext.SyntacticError](json.Unmarshal(text, new(jsontext.Value))); found {
+		line := 1 + bytes.Count(text[:min(bad.ByteOffset, int64(len(text)))], []byte("\n"))
+		return nil, fmt.Errorf("%s:%d: %w", path, line, bad)
+	}
+	return text, nil
 }
