@@ -60,19 +60,24 @@ func HasShard(n *Node) bool {
 	return slices.ContainsFunc(n.Core.Vitals().Replicas, func(r replica.ReplicaReport) bool { return r.ID == 0 })
 }
 
-func ForgetBumpsThatShardsRemember(c *Cluster, bumps int) {
+// bumpAfterCopyingDirectories creates a tenant whose shard is on other machines than the directories, copies the disks of
+// the directories' machines, and then causes some epoch bumps. The functions put those disks back.
+func (c *Cluster) bumpAfterCopyingDirectories(bumps int) (tenant string, machines, peers []*Node, oldEast, oldWest func()) {
 	c.Attend()
-	tenant, machines := c.TenantApartFromTheDirectory(East)
-	_, peers := c.TenantApartFromTheDirectory(West)
+	tenant, machines = c.TenantApartFromTheDirectory(East)
+	_, peers = c.TenantApartFromTheDirectory(West)
 	c.Create(tenant, East)
-	others := func(region pb.Region, than []*Node) []*Node {
-		return slices.DeleteFunc(slices.Clone(c.Nodes[region]), func(n *Node) bool { return slices.Contains(than, n) })
-	}
-	oldEast, oldWest := c.CopyDisksOf(East, others(East, machines)), c.CopyDisksOf(West, others(West, peers))
+	oldEast = c.CopyDisksOf(East, Without(c.Nodes[East], machines))
+	oldWest = c.CopyDisksOf(West, Without(c.Nodes[West], peers))
 	for range bumps {
 		c.RestartWith(West, c.Disks(West))
 		c.Converge()
 	}
+	return tenant, machines, peers, oldEast, oldWest
+}
+
+func ForgetBumpsThatShardsRemember(c *Cluster, bumps int) {
+	tenant, machines, peers, oldEast, oldWest := c.bumpAfterCopyingDirectories(bumps)
 	c.Crash(East)
 	c.Crash(West)
 	oldEast()
@@ -96,18 +101,7 @@ func ForgetBumpsThatShardsRemember(c *Cluster, bumps int) {
 }
 
 func ForgetBumpsThatSlowShardsRemember(c *Cluster, bumps int, slowFor time.Duration) {
-	c.Attend()
-	tenant, machines := c.TenantApartFromTheDirectory(East)
-	_, peers := c.TenantApartFromTheDirectory(West)
-	c.Create(tenant, East)
-	others := func(region pb.Region, than []*Node) []*Node {
-		return slices.DeleteFunc(slices.Clone(c.Nodes[region]), func(n *Node) bool { return slices.Contains(than, n) })
-	}
-	oldEast, oldWest := c.CopyDisksOf(East, others(East, machines)), c.CopyDisksOf(West, others(West, peers))
-	for range bumps {
-		c.RestartWith(West, c.Disks(West))
-		c.Converge()
-	}
+	tenant, machines, peers, oldEast, oldWest := c.bumpAfterCopyingDirectories(bumps)
 	c.Cut()
 	putBack := c.CopyDisksOf(East, machines)
 	first := c.EpochOfAWrite(East, tenant)

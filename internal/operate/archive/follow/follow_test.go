@@ -296,6 +296,13 @@ func TestASpoiledFileIsNamedAndThenMended(t *testing.T) {
 	}
 }
 
+// fileOfTheLastEvents waits for that file to be written, and then for so long that the next event goes to another.
+func (m *model) fileOfTheLastEvents() folder.Name {
+	time.Sleep(time.Second)
+	defer time.Sleep(2 * time.Second)
+	return m.lastFile()
+}
+
 func spoilAndMend(m *model, spoil func(string), hidesNoName, logsReach bool) {
 	m.create("acme")
 	m.create("acme.2")
@@ -306,9 +313,7 @@ func spoilAndMend(m *model, spoil func(string), hidesNoName, logsReach bool) {
 	time.Sleep(2100 * time.Millisecond)
 	m.put("acme", "k", "2")
 	m.put("quiet-since", "k", "1")
-	time.Sleep(time.Second)
-	spoiled := m.lastFile()
-	time.Sleep(2 * time.Second)
+	spoiled := m.fileOfTheLastEvents()
 	m.put("acme", "other", "3")
 	m.put("acme.2", "k", "1")
 	after := time.Now()
@@ -350,9 +355,7 @@ func TestAMissingFileSparesATenantWhoseNextWriteOrCopyComesMuchLater(t *testing.
 		stop := m.follow()
 		time.Sleep(100 * time.Millisecond)
 		m.put("hit", "k", "1")
-		time.Sleep(time.Second)
-		missing := m.lastFile()
-		time.Sleep(2 * time.Second)
+		missing := m.fileOfTheLastEvents()
 		after := time.Now()
 		time.Sleep(15 * time.Second)
 		m.put("slow", "k", "1")
@@ -376,9 +379,7 @@ func TestAQuotaThatWasSetInASpoiledFileIsNotMissed(t *testing.T) {
 				time.Sleep(2100 * time.Millisecond)
 				quota := &pb.Tenant{Name: "acme", OwnQuota: true, MaxBytes: new(uint64(1000))}
 				m.happen(&pb.Change{Kind: pb.ChangeQuota, Tenant: "acme", Tenants: []*pb.Tenant{quota}})
-				time.Sleep(time.Second)
-				spoiled := m.lastFile()
-				time.Sleep(2 * time.Second)
+				spoiled := m.fileOfTheLastEvents()
 				m.put("acme", "k", "1")
 				after := time.Now()
 				stop()
