@@ -16,7 +16,7 @@ import (
 // leader has put the value there: that takes a quorum, and the leader may have none without this replica.
 //
 // So it keeps the value beside the state, by its checksum, in the keys that the snapshot is written to. Searches find
-// it there (recall). It is carried over whenever the keys are replaced, and goes with the first checkpoint whose state
+// it there (repair.Store). It is carried over whenever the keys are replaced, and goes with the first checkpoint whose state
 // has no stand-ins, or with the first purge after its own has gone.
 
 func (id GroupID) lastCopyKey(sum engine.Checksum) []byte {
