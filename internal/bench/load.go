@@ -17,6 +17,8 @@ import (
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
+var staleStarts atomic.Int64
+
 const (
 	loadCommitBytes = 256 << 10
 	// What all the generators together have under way grows with the cluster. A tenant spends much of
@@ -114,6 +116,11 @@ func (r *run) loadTenant(ctx context.Context, t *tenant, perCommit int, written 
 	}
 	if _, err := r.newest(ctx, found.Owner.Other(), t, page.Token); err != nil {
 		return err
+	}
+	if page.Seq < commits {
+		if staleStarts.Add(1) <= 3 {
+			fmt.Printf("STALE START: %s has %d commits, GetTenant showed %d and the list %d\n", t.name, commits, found.Seq, page.Seq)
+		}
 	}
 	return r.adopt(t, page, page.Seq > commits)
 }

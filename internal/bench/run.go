@@ -23,6 +23,7 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"os"
 	"runtime"
 	"sync"
 	"sync/atomic"
@@ -101,8 +102,13 @@ func Load(ctx context.Context, c Config) error { return newRun(c).load(ctx) }
 // data. Wrong answers are reported in the results. An error means that there are no results.
 func Run(ctx context.Context, c Config) (*results.Raw, error) {
 	r := newRun(c)
+	began := time.Now()
 	if err := r.load(ctx); err != nil {
 		return nil, err
+	}
+	fmt.Printf("STALE STARTS %d, read in %v\n", staleStarts.Load(), time.Since(began))
+	if staleStarts.Load() == 0 && os.Getenv("ONLY_IF_STALE") != "" {
+		return nil, io.EOF
 	}
 	plans := r.plan()
 	if r.Part == 0 {
