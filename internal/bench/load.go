@@ -102,6 +102,7 @@ func (r *run) loadTenant(ctx context.Context, t *tenant, perCommit int, written 
 			return fmt.Errorf("commit %d of the load was given seq %d; is something else writing to it?", seq+1, got)
 		}
 		after = response.GetCommit().GetToken()
+		r.noteLoaded(t, found.Owner, seq+1)
 		written.Add(int64(len(commit.Ops)))
 		if (seq+1)%commitsAhead != 0 {
 			continue
@@ -110,6 +111,7 @@ func (r *run) loadTenant(ctx context.Context, t *tenant, perCommit int, written 
 			return err
 		}
 	}
+	began := time.Now()
 	page, err := r.newest(ctx, found.Owner, t, after)
 	if err != nil {
 		return err
@@ -118,7 +120,8 @@ func (r *run) loadTenant(ctx context.Context, t *tenant, perCommit int, written 
 		return err
 	}
 	if page.Seq < commits {
-		if staleStarts.Add(1) <= 3 {
+		noteStaleStart(t, began)
+		if staleStarts.Add(1) <= 1 {
 			fmt.Printf("STALE START: %s has %d commits, GetTenant showed %d and the list %d\n", t.name, commits, found.Seq, page.Seq)
 		}
 	}

@@ -107,7 +107,8 @@ func Run(ctx context.Context, c Config) (*results.Raw, error) {
 		return nil, err
 	}
 	fmt.Printf("STALE STARTS %d, read in %v\n", staleStarts.Load(), time.Since(began))
-	if staleStarts.Load() == 0 && os.Getenv("ONLY_IF_STALE") != "" {
+	printAges()
+	if os.Getenv("ONLY_IF_STALE") != "" {
 		return nil, io.EOF
 	}
 	plans := r.plan()
