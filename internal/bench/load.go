@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -25,6 +26,8 @@ const (
 	loadBytesPerShard = 768 << 10
 	// commitsAhead is how far the load of a large tenant may run ahead of the other region.
 	commitsAhead = 128
+	// lookAgainGap is the pause before a replica that was behind is asked again.
+	lookAgainGap = 20 * time.Millisecond
 )
 
 // load makes sure that both regions hold the data of this part's tenants.
@@ -109,7 +112,11 @@ func (r *run) loadTenant(ctx context.Context, t *tenant, perCommit int, written 
 		}
 	}
 	page, err := r.newest(ctx, found.Owner, t, after)
-	if err != nil {
+	// Without a token a follower may show an earlier prefix, and every write of the run would seem to follow a gap.
+	for err == nil && page.Seq < found.Seq && clock.Sleep(ctx, lookAgainGap) {
+		page, err = r.newest(ctx, found.Owner, t, after)
+	}
+	if err := cmp.Or(err, ctx.Err()); err != nil {
 		return err
 	}
 	if _, err := r.newest(ctx, found.Owner.Other(), t, page.Token); err != nil {
@@ -118,10 +125,14 @@ func (r *run) loadTenant(ctx context.Context, t *tenant, perCommit int, written 
 	return r.adopt(t, page, page.Seq > commits)
 }
 
+// findOrCreate returns a tenant with all the writes that its owner has committed.
 func (r *run) findOrCreate(ctx context.Context, t *tenant) (*pb.Tenant, error) {
 	home := r.Workload.Home(t.rank)
-	get := &pb.GetTenantRequest{Tenant: t.name}
-	response, err := r.insist(ctx, home, &pb.Request{Body: &pb.Request_GetTenant{GetTenant: get}})
+	get := &pb.Request{Body: &pb.Request_GetTenant{GetTenant: &pb.GetTenantRequest{Tenant: t.name, Latest: true}}}
+	response, err := r.insist(ctx, home, get)
+	if response.GetTenant().GetOwner() == home.Other() {
+		response, err = r.insist(ctx, home.Other(), get)
+	}
 	if errors.Is(err, client.ErrTenantNotFound) {
 		create := &pb.CreateTenantRequest{Tenant: t.name, Home: home}
 		response, err = r.insist(ctx, home, &pb.Request{Body: &pb.Request_CreateTenant{CreateTenant: create}})
@@ -149,7 +160,7 @@ func (r *run) newest(ctx context.Context, region pb.Region, t *tenant, after str
 	for deadline := time.Now().Add(10 * time.Second); ; {
 		response, err := r.insist(ctx, region, &pb.Request{Body: &pb.Request_List{List: list}})
 		// A new tenant with no records has no token to wait for, so this region may not have it yet.
-		if errors.Is(err, client.ErrTenantNotFound) && time.Now().Before(deadline) && clock.Sleep(ctx, 20*time.Millisecond) {
+		if errors.Is(err, client.ErrTenantNotFound) && time.Now().Before(deadline) && clock.Sleep(ctx, lookAgainGap) {
 			continue
 		}
 		if page := response.GetList(); err != nil || len(page.GetItems()) > 0 || page.GetNext() == "" {

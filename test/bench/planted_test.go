@@ -171,3 +171,21 @@ func TestAnAlarmThatNoFaultExplainsFailsTheRun(t *testing.T) {
 		t.Errorf("the verdict is %v, and the unexplained alarms are %q", err, raw.Verdict.UnexplainedAlarms)
 	}
 }
+
+// A read with no token may be 3 s old, and a run may begin sooner than that after the last write (bug 2000).
+func TestARunDoesNotStartFromAnOldRead(t *testing.T) {
+	t.Parallel()
+	config := connect(t, harness.Start(t, local.Options{}), `{"name": "lagging", "tenants": 1, "records_per_tenant": 5,
+		"phases": [{"seconds": 1, "writes_per_s": 50, "reads_per_s": 0}]}`)
+	passes(t, config)
+	var lists atomic.Int32
+	config.Target = liar{lie{answer: func(r *pb.Request, result *client.Result) {
+		if found := result.Response.GetTenant(); found != nil && !r.Latest() {
+			found.Seq = 1
+		}
+		if page := result.Response.GetList(); page != nil && r.Token() == "" && lists.Add(1) <= 2 {
+			page.Seq = 1
+		}
+	}}, config.Target}
+	passes(t, config)
+}

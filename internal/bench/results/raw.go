@@ -159,11 +159,15 @@ func (s *Second) AddLatency(series Series, t Tally) {
 	s.Latency[series] = s.Latency[series].plus(t)
 }
 
+// errorEvidence is how many lines of the evidence an error repeats. It is printed last, which may be all that is kept.
+const errorEvidence = 5
+
 // Err says why a run does not count, if it does not.
 func (v Verdict) Err() error {
 	switch {
 	case v.WrongAnswers+v.LostWrites > 0:
-		return fmt.Errorf("%d answers were wrong and %d writes were lost", v.WrongAnswers, v.LostWrites)
+		first := strings.Join(v.Evidence[:min(len(v.Evidence), errorEvidence)], "\n  ")
+		return fmt.Errorf("%d answers were wrong and %d writes were lost, beginning with:\n  %s", v.WrongAnswers, v.LostWrites, first)
 	case !v.Converged:
 		return errors.New("the regions did not converge")
 	case len(v.UnexplainedAlarms) > 0:
