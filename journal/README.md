@@ -800,6 +800,7 @@ what that cost, which test shows it and who found it.
 - [1960. A record expired between two replays](bugs/1960-a-record-expired-between-two-replays.md)
 - [1961. A Python script that ended left its cluster running](bugs/1961-a-python-script-left-its-cluster-running.md)
 - [1980. New commands could not list an old release's credentials](bugs/1980-new-commands-could-not-list-an-old-releases-credentials.md)
+- [2000. The benchmark started from an old read, and called right answers wrong](bugs/2000-a-benchmark-started-from-an-old-read.md)
 
 ## Old words and new
 

@@ -25,9 +25,4 @@ The first trial already misses at `f333bf20`, so its cause precedes the changes 
 | `103703bf` | 11, 24, 30 |
 | `a787f92b` | 0, 0, 9 |
 
-## Wrong answers that are not traced
-
-**Two of those twelve runs reported wrong answers:** 114 in the second of `f333bf20`, and 31 in the third of `0271c5e9`. No write was lost. Their text was not kept, so we do not know their kind,
-or whether the product or the generator was at fault. They were the two runs that missed most. Both commits have the crash of [bug 1880](../bugs/1880-a-stream-that-ended-crashed-its-node.md), which is only a lead.
-
-None came in three runs of `904374fb`. Nor did any in three more each of `f333bf20` and `775db4ee` on another machine, which were overloaded further and missed 52 to 79%. That does not show that the cause has gone.
+Two of those twelve runs reported wrong answers. They were [the generator's mistake](../bugs/2000-a-benchmark-started-from-an-old-read.md).

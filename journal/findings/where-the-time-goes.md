@@ -83,6 +83,19 @@ The whole day was not run again. The generators were 46 ms late at p99 in the st
 | 2.3 million events drain | 1 s | 10 s | 14 | 23 | More work: it was shard 2, which had 2.5 times the backlog of any other |
 | 510,000 writes reach the ledgers | 1 s | 12 s | 12 | 20 | The same shard |
 
+## Why the generators were late
+
+We had suspected the new Go client, since its generators were 8 to 46 ms late at p99 in three steady phases, and those of `af4c072f` 2 to 5. It was their hosts.
+Each of those phases had one generator whose host withheld 62 to 85% of the time that its machine wanted. Over all phases of five runs, in windows of 5 s on one machine, the two clients are alike:
+
+| Withheld, % | 0-20 | 20-40 | 40-60 | 60-80 | 80-100 |
+|---|--:|--:|--:|--:|--:|
+| Late at p99, ms: `af4c072f` | 0.65 | 1.6 | 4.4 | 27 | 29 |
+| The new client | 0.55 | 1.5 | 4.1 | 20 | 2,100 |
+| Windows, old and new | 492, 770 | 244, 412 | 298, 413 | 187, 195 | 11, 42 |
+
+One generator sends an eighth of the requests, so one such host decides every merged p99.
+
 ## What stands in the way
 
 The peak takes 14 times the limit's cores, and its median write three to four times the limit's wait.
