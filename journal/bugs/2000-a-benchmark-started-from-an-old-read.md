@@ -24,7 +24,7 @@ the order has a gap: write 1 was acknowledged at epoch 2 seq 2, but only 1 had b
 
 The first two runs' text is gone, so that they were the same is an inference, from the command, the frequency, the counts and the absence of lost writes.
 
-**The product kept its promise.** In twelve more loads, half of them of `09e76b8f`, each tenant was listed without a token at several times after its commit was acknowledged (`08ab0b9f`).
+**The product kept its promise.** In twelve more loads, half of them of the code of this fix, each tenant was listed without a token at several times after its commit was acknowledged (`08ab0b9f`).
 
 | Seconds after the write | 0.5 | 1 | 2 | 2.5 | 3 | 3.5 |
 |---|--:|--:|--:|--:|--:|--:|
