@@ -29,8 +29,7 @@
 // back only once the local region says that it has caught up. Writes that no region can take, as
 // during a takeover, wait in the client and are sent as soon as one can.
 //
-// Calls about one region, such as [Client.Nodes], never do. [Client.In]
-// pins every call to a region.
+// Calls about one region, such as [Client.Nodes], never go to the other. [Client.In] pins every call to a region.
 //
 // A region without its lease may have been taken over, so its answers may be of any age. The client returns one only
 // if the other region gives no better. The answer, or the [pb.Error], then says Unconfirmed, and a list of items ends

@@ -1,4 +1,5 @@
-// Package limits holds every bound on what a client or a peer may ask of a node.
+// Package limits holds every bound on what a client or a peer may ask of a node, and the timeouts that
+// depend on one another across packages, including the Go client's (timeouts.go).
 package limits
 
 import (

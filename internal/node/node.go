@@ -1,6 +1,9 @@
 // Package node is one real process, a node or the witness: it checks the settings, and starts and
 // stops the parts. Nothing here decides anything about data.
 //
+// It also gathers /metrics. The core's figures, counters included, come by [core.Vitals] and are named in gauges.go.
+// Those of requests are in api/meter.go.
+//
 // A process that is killed at any moment is as safe as one that stops here. Stopping in order only
 // spares its clients some retries.
 package node

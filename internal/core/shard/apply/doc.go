@@ -11,6 +11,9 @@
 //  4. If a takeover strands the entry, its own region retracts it by its undo (rejoin.go), and both regions file it
 //     (ledger.go).
 //
+// Two things expire. Records do by an index, in indexes_expiry.go, and that is an ordinary write. Idempotency keys do in
+// idempotency_expiry.go, and kind_expiry.go is about those alone.
+//
 // Invariants:
 //   - A command's effect depends only on the Raft log: not on the clock, on what is cached, on where a batch ends, or on
 //     which replica leads. Whatever the leader alone knows, it puts in the command.

@@ -7,7 +7,7 @@ import (
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
-// expiryKind ends idempotency keys in both regions (idempotency_expiry.go).
+// expiryKind ends idempotency keys in both regions (idempotency_expiry.go). For records, see indexes_expiry.go.
 type expiryKind struct{}
 
 func (expiryKind) enact(c *Change, _ *ledgerWriter, origin pb.Region, offset uint64, e *shardpb.Entry) {

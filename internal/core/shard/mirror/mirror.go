@@ -6,9 +6,11 @@
 // a re-seed, a trim. It decides nothing. Every proposal is judged again where it is applied, so a
 // stream may be wrong, late or one of two, and all its state is lost without harm with its leadership.
 //
-// Streams whose peer shards are on one node share that node's envelopes, heartbeats and timers, and an idle
-// one rests (rest.go). Every replica,
-// whether it leads or not, keeps the lag probes that its lag is measured by (lag.go).
+// It also proposes the rest of a leader's upkeep (upkeep.go), though that has nothing to do with the link: the
+// expiry of records (expiry.go), purges, and the steps that build an index.
+//
+// Streams whose peer shards are on one node share that node's envelopes, heartbeats and timers, and an idle one
+// rests (rest.go). Every replica, whether it leads or not, keeps the lag probes that its lag is measured by (lag.go).
 package mirror
 
 import (
