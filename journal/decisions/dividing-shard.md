@@ -36,6 +36,25 @@ shadow another. There were three: `source`, `memo` and `readable`. `c.Source` no
 the move was finally made from. Every planted bug in these packages was compiled; five needed another wording, mostly for an import that they left unused.
 They were not all run again.
 
+## A newcomer's test of the layout
+
+A model newcomer was given three changes and chose three more, in other parts. It wrote down where each belonged, from names and package comments alone,
+and then made it far enough to compile. None was run or kept.
+
+| Change | Guess | Result |
+|---|---|---|
+| Refuse a key that ends in a space | `api/validate/keys.go` | Right. `validKey` also judges sequences' names |
+| Double the pause between rounds of repair | `replica/repair/progress.go` | Right. The package's comment names the file |
+| Count expired records in `/metrics` | `apply/kind_expiry.go`, and `node/gauges.go` | Wrong, and right. The first is about idempotency keys, and records are in `indexes_expiry.go`. The count also passes through `Change`, `Shard` and `core.Vitals`: six files in all |
+| Double the Go client's default deadline | `client/call.go` | Wrong. It is used there, but set in `limits/timeouts.go`, whose package's comment spoke only of nodes |
+| Halve a batch between the regions | `mirror/send.go` | Right |
+| Filter `node list` by zone | `cli/admin/node_members.go` | Right |
+
+So four of six were right, with one reader who chose half of the questions. Both misses took a search, and the comments that misled are mended. Two names still mislead:
+
+- *Expiry* is of records in `mirror/expiry.go` and `reads/expiry.go`, of idempotency keys in `apply/kind_expiry.go`, and of requests in `router/expiry.go` and `client/expiry.go`.
+- `mirror` proposes all of a leader's upkeep, even the expiry of records and the building of indexes. Nobody would look for those in the link between the regions.
+
 ## What is not as good as it should be
 
 - `apply` is still large, and a third of it is the ledger. Its parts share `Change`, so a further cut needs a redesign.
