@@ -14,6 +14,11 @@ c.Set(c.FiledDeletes(e.Tenant, fmt.Sprint(e.Epoch, e.Seq)), nil)`}
 // ledgerMutants are in what a damaged or returning disk gives the ledger, and in the shard's tables and kinds of entry.
 var ledgerMutants = []mutant{
 	{
+		"screen no check of an ETag before an upgrade is finished",
+		[]edit{{"shard/apply/ledger_screening.go", " || h.ChecksETag(item.Write)", ""}},
+		catcher{"test/stories/ledger", "TestACheckBeforeTheUpgradeMatchesNoEditThatLacksTheEditsBeneathIt"},
+	},
+	{
 		"take a write on the other side of a fork for an older use of its key",
 		[]edit{{"shard/keyspace/idempotency.go", " && (f.GetPartedAt() == nil || r.Within(f.PartedAt))", ""}},
 		catcher{"test/stories/olddisks", "TestARetryOnTheSideOfAForkThatGivesWayIsSupersededByItsFirstAttempt"},

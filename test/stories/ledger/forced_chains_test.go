@@ -123,6 +123,20 @@ func TestAnETagDoesNotMatchAnEditThatLacksTheEditsBeneathIt(t *testing.T) {
 	c.WantRecord("stock", `{"n":0}`)
 }
 
+// Replicas apply as 0.3.0 does until the upgrade is finished, and that release takes the remade note for the checked document.
+func TestACheckBeforeTheUpgradeMatchesNoEditThatLacksTheEditsBeneathIt(t *testing.T) {
+	StartBeforeUpgrade(t)
+	c, opened := openShop(t)
+	c.Cut()
+	c.Must(East, commitInShop(mergeIntoOrder(`{"status":"reserved"}`, opened), addCrates(-1)))
+	noted := c.Must(East, commitInShop(mergeIntoOrder(`{"note":"rush"}`, ""))).GetCommit().Etag
+	c.Strand("acme", commitInShop(&pb.Op{Key: "order", Check: true, IfMatch: &noted}, &pb.Op{Key: "parcel", Value: []byte(`{}`)}))
+	c.Insist(West, commitInShop(addCrates(-1)), "")
+	forceEach(c)
+	c.WantRecord("order", `{"status":"open","note":"rush"}`)
+	c.Expect(pb.Code_CODE_NOT_FOUND, West, Get("acme", "parcel", ""))
+}
+
 func TestAPutOverAnIncompleteRunOfEditsMeetsNoLaterGuard(t *testing.T) {
 	c, opened := openShop(t)
 	c.Cut()

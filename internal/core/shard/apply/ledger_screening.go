@@ -8,10 +8,14 @@ import (
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
-// Release 0.3.0 makes two kinds of write that must be refused: an add beneath a condition that fails (rules/ledger_rework.go), and
-// the retry of a write that 0.2.0 let another tenant's commit resolve (rules/ledger_resolves.go). Until an upgrade is finished,
-// replicas must apply commands as that release does. So a leader first rehearses each command that could make such a
-// write, and proposes only what the rehearsal allows.
+// Release 0.3.0 makes three kinds of write that must be refused:
+//
+//   - An add beneath a condition that fails (rules/ledger_rework.go).
+//   - A write that checks the ETag of a stranded write, which was made again with another result (the same file).
+//   - The retry of a write that 0.2.0 let another tenant's commit resolve (rules/ledger_resolves.go).
+//
+// Until an upgrade is finished, replicas must apply commands as that release does. So a leader first rehearses each
+// command that could make such a write, and proposes only what the rehearsal allows.
 
 // itemsScreenedPerStep bounds a step of a bulk replay while it has to be screened.
 const itemsScreenedPerStep = 256
@@ -48,7 +52,7 @@ func (h *Rehearsal) Screen(request *pb.Request) (found Screening, screened bool)
 // mayBeMisjudged reports whether 0.3.0 might replay an item that must be refused.
 func (h *Rehearsal) mayBeMisjudged(item *shardpb.Item) bool {
 	h.LoadOps(item)
-	return h.HasDisplaced() || h.AddsUnderCondition(item.Write)
+	return h.HasDisplaced() || h.AddsUnderCondition(item.Write) || h.ChecksETag(item.Write)
 }
 
 func (h *Rehearsal) screenCommit(r *pb.CommitRequest) Screening {

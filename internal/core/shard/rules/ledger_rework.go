@@ -111,6 +111,12 @@ func (s *Source) AddsUnderCondition(w *shardpb.Entry) bool {
 	return slices.ContainsFunc(commit.Records, Adds) && slices.ContainsFunc(commit.Ops, conditional)
 }
 
+// ChecksETag reports whether a loaded write has a check that names an ETag.
+func (s *Source) ChecksETag(w *shardpb.Entry) bool {
+	byETag := func(op edit.Op) bool { return op.Check && NamesETag(op.Op) }
+	return w.Asked != nil && slices.ContainsFunc(s.parseAsked(w).Ops, byETag)
+}
+
 // holdsRemakeOf reports whether a record is what a stranded write with this ETag left, made again under another.
 func (j Judging) holdsRemakeOf(etag, key string, stored []byte) bool {
 	tenant, record := j.item.Write.Tenant, keyspace.ParseRecord(stored)
