@@ -1,11 +1,11 @@
 # 1803. A moved node with stale settings is not called
 
-**Open.** It costs time, and gives no wrong answer.
+**How it showed.** Seeds 160677100106 and 2001100028. A node ran at a new address, and its `founders` and its cluster map named only machines that were gone. The other nodes' `founders` had been corrected, and yet it stayed silent. Replicas that needed it waited with `voters_missing`. No answer was wrong.
 
-**How it shows.** Seed 160677100106. A node runs at a new address, and its `founders` and its cluster map name only machines that are gone. The other nodes' `founders` have been corrected, and yet it stays silent. Replicas that need it wait with `voters_missing`.
+**Cause.** The controller called a member only where it had last heard it, and where the cluster map had it.
 
-**Cause.** A node that has a directory calls a member only where the cluster map has it, and goes by `founders` only when it has lost the directory. The moved node would also prefer its own `founders` to the address that it was called from.
+**Fix.** It also calls one that is down where its own `founders` put it (`hail`). The node greets whoever calls it as the controller, and is sent the map.
 
-**What to do.** Correct that node's `founders` too, and restart it.
+**Cost.** One more message a beat for such a member.
 
-**Test.** `TestASilentMemberIsCalledWhereTheSettingsPutIt`, which is expected to fail, and `TestAMovedNodeReturnsOnceItsOwnSettingsAreCorrected`.
+**Test.** `TestASilentMemberIsCalledWhereTheSettingsPutIt`.

@@ -105,6 +105,11 @@ var successionMutants = []mutant{
 		catcher{"test/stories/copies", "TestCopiesThatHaveFoundEachOtherStayIgnoredInACut"},
 	},
 	{
+		"succession: call a member that is down only where it was",
+		[]edit{{"region/directory/contacts.go", "addresses = append(addresses, findMember(st.founders, m.Name).GetPeer())", ""}},
+		catcher{"test/stories/copies", "TestASilentMemberIsCalledWhereTheSettingsPutIt"},
+	},
+	{
 		"succession: give a session to a duplicate that greets first",
 		[]edit{{"region/directory/contacts.go", " || st.runsElsewhere(from)", ""}},
 		catcher{"test/stories/copies", "TestANewControllerIgnoresTheCopiesThatItsNodeIgnores"},

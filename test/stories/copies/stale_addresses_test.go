@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"tidewell.dev/homeport/internal/machine"
-	"tidewell.dev/homeport/test/knownissue"
 	. "tidewell.dev/homeport/test/stories"
 )
 
@@ -44,6 +43,5 @@ func TestAMovedNodeReturnsOnceItsOwnSettingsAreCorrected(t *testing.T) {
 }
 
 func TestASilentMemberIsCalledWhereTheSettingsPutIt(t *testing.T) {
-	knownissue.Expect(t, 1803, "never: it is a member again")
 	awaitMember(moveANodeWithStaleSettings(t))
 }

@@ -87,10 +87,7 @@ func (st *controller) callRoll(now machine.Instant) {
 	for _, m := range roll {
 		c := st.contact(m.Name, m.Peer)
 		if late := c.holdings == nil || now.Sub(c.heard) > period*3/2; late && c.hailing.due(now, period) {
-			st.hint(c.peer)
-			if c.peer.Address != m.Peer {
-				st.hint(st.peer(m.Peer))
-			}
+			st.hail(m, c)
 		}
 		if !c.down && now > c.deadline {
 			st.m.Log().Warn("a node is down", "member", m.Name)
@@ -109,6 +106,20 @@ func (st *controller) callRoll(now machine.Instant) {
 			}
 			return gone
 		})
+	}
+}
+
+// hail calls a member where it was last heard, and where the cluster map has it. One that is down is also called where
+// this node's settings put it: it may have moved there, with settings of its own that name only machines that are gone.
+func (st *controller) hail(m *member, c *contact) {
+	addresses := []string{c.peer.Address, m.Peer}
+	if c.down {
+		addresses = append(addresses, findMember(st.founders, m.Name).GetPeer())
+	}
+	for i, address := range addresses {
+		if !slices.Contains(addresses[:i], address) {
+			st.hint(st.peer(address))
+		}
 	}
 }
 
