@@ -145,15 +145,14 @@ func (c *checker) givenUpSince(region pb.Region, at time.Duration) bool {
 	})
 }
 
-// forkChosenAgainst reports whether a write is in the ledger because the other region went on from disks that lacked
-// it, and an operator then kept that side of the fork.
-func (c *checker) forkChosenAgainst(w *write, ack *Call) bool {
-	kept := writerOf(w.epoch).Other()
-	keeps := func(call *Call) bool {
+// forkChosenAgainst reports whether a write is in the ledger because a region went on from disks that lacked it, and an
+// operator kept that side of the fork after a call. That may be the writer's own region, if copies took its place.
+func (c *checker) forkChosenAgainst(w *write, after *Call) bool {
+	keepsOldDisks := func(call *Call) bool {
 		chose := call.Request.GetVouch().GetFor() == "fork" && !call.NotApplied()
-		return chose && call.Region == kept && call.End >= ack.Start
+		return chose && call.End >= after.Start && c.disksLostIn(call.Region, after.Start)
 	}
-	return w.fate == stranded && c.disksLostIn(kept, ack.Start) && slices.ContainsFunc(c.calls, keeps)
+	return w.fate == stranded && slices.ContainsFunc(c.calls, keepsOldDisks)
 }
 
 // mayHaveDroppedUndo reports whether a write's shard was a survivor that abandoned its log, and then lost to a rival.

@@ -261,7 +261,7 @@ func (t *tenant) mayConflict(w *write, conflict pb.StrandedConflict, key string)
 	case pb.StrandedConflict_STRANDED_CONFLICT_UNKNOWN:
 		return t.rivalMayFollow(0)
 	case pb.StrandedConflict_STRANDED_CONFLICT_GUARD: // That of a record is judged in guards.go.
-		return key != "" || t.mayBeExcluded(w.item) || t.mayHaveBeenOnOneDisk(w)
+		return key != "" || t.mayBeExcluded(w.item) || t.mayHaveBeenOnOneDisk(w) || t.mayShareNumbersWithRival(w)
 	case pb.StrandedConflict_STRANDED_CONFLICT_KEY:
 		return slices.ContainsFunc(t.intents, func(in *intent) bool { return in != w.intent && in.key == w.item.IdempotencyKey })
 	}

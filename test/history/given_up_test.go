@@ -35,7 +35,12 @@ var allowancesForGivingUp = map[string]allowance{
 	"a both write is on the side of a fork that is not kept": {
 		ruleBoth,
 		func(s *story) { s.a3.Request.GetCommit().Both = true },
-		[]func(*story){suffers(LostDisks, "west"), (*story).keepsWest},
+		[]func(*story){suffers(LostDisks, "west"), keeps(pb.West)},
+	},
+	"a write that the other region showed is on the side of a fork that its own region does not keep": {
+		ruleBoth,
+		func(s *story) { s.get(pb.West, "a", "", found("3", "etag-1.3")) },
+		[]func(*story){suffers(LostDisks, "east"), keeps(pb.East)},
 	},
 	"a trimmed write is filed from its records": {
 		ruleSaved,
@@ -99,8 +104,10 @@ func (s *story) strandsDeleteAndMakesOne() {
 	s.survives(put("a", ""))
 }
 
-func (s *story) keepsWest() {
-	s.call(pb.West, &pb.Request{Body: &pb.Request_Vouch{Vouch: &pb.VouchRequest{For: "fork"}}}, &pb.Response{})
+func keeps(side pb.Region) func(*story) {
+	return func(s *story) {
+		s.call(side, &pb.Request{Body: &pb.Request_Vouch{Vouch: &pb.VouchRequest{For: "fork"}}}, &pb.Response{})
+	}
 }
 
 func (s *story) filesVanishedRecord() {

@@ -154,6 +154,12 @@ func (t *tenant) mayHaveBeenOnOneDisk(w *write) bool {
 	return heldByItsNumber(w.item) && w.firstAck() == nil && t.lossListed(writerOf(w.epoch))
 }
 
+// mayShareNumbersWithRival reports whether an item is refused for its number, and is of a tenant that the loser of rival
+// takeovers created. The winner's tenant of that name counts from 1 too.
+func (t *tenant) mayShareNumbersWithRival(w *write) bool {
+	return heldByItsNumber(w.item) && t.mayBeOfUndoneCreation(w) && len(t.creations) > 0 && t.rivalMayFollow(0)
+}
+
 // checkNoGaps demands that each sequence of the surviving writes begins at 1 and rises by one, unless the tenant's
 // epoch has changed by more than moves.
 func (k stockKeeper) checkNoGaps() {

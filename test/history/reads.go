@@ -184,13 +184,13 @@ func (r *reader) mayShowLostWrites(call *Call) bool {
 }
 
 // linesSeenBy returns the trunk and the branches that the call's region wrote itself. A write
-// that reached the other region is before every cut, unless that region then lost it.
+// that reached the other region is before every cut, unless that region then lost it, or its side of a fork was given up.
 func (r *reader) linesSeenBy(call *Call) []*line {
 	if len(r.lines) == 1 || r.copyGivenUp(call.answeredBy(), call.Start) {
 		return r.lines
 	}
 	return slices.DeleteFunc(slices.Clone(r.lines), func(l *line) bool {
-		return l != r.trunk && writerOf(l.writes[0].epoch) != call.answeredBy()
+		return l != r.trunk && writerOf(l.writes[0].epoch) != call.answeredBy() && !r.forkChosenAgainst(l.writes[0], call)
 	})
 }
 

@@ -42,6 +42,7 @@ func (r *run) mayHaveNewHistory(region pb.Region) bool {
 	upset, unproved, restarted, vouched, overlapped := 0, 0, false, false, false
 	for _, p := range r.nodes[region] {
 		u := p.sinceRest
+		// On the standing word, a rebooted voter goes on without one that it cannot reach.
 		if r.vouchAfter != 0 && u.unproved && u.missedAMachine {
 			return true
 		}
@@ -104,9 +105,6 @@ func (r *run) needsNobodyToReturn(region pb.Region) bool {
 	ruled := slices.ContainsFunc(r.processes, func(p *process) bool { return p.region() == region && p.sinceRest.ruled })
 	// A region that was started elsewhere may have to be taken over first, and that may be the operator's to order.
 	needsOrder := r.manualFailover && len(r.rifts) > 0
-	// On the standing word, a rebooted voter goes on without one that it cannot reach, in a new history.
-	wentOn := func(p *process) bool { return p.sinceRest.unproved && p.sinceRest.restartedInPairCut }
-	peerWentOn := r.vouchAfter != 0 && slices.ContainsFunc(r.nodes[region.Other()], wentOn)
-	peerRemembers := !r.mayHaveNewHistory(region.Other()) && !peerWentOn
+	peerRemembers := !r.mayHaveNewHistory(region.Other())
 	return witnessed && !ruled && r.truth.voted[region] == 0 && !needsOrder && peerRemembers
 }

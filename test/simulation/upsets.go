@@ -32,10 +32,10 @@ type upsets struct {
 	vouchedUntil time.Duration
 	// vouched says that a machine was missing while such a word held, so that a group may have gone on without it.
 	vouched bool
-	// missedAMachine says that it has restarted while another machine of its region was cut off or paused.
+	// missedAMachine says that it has restarted while another machine of its region was paused, or out of its reach.
 	missedAMachine bool
-	// restartedInPairCut says that it has restarted while it was parted from one machine of its region.
-	restartedInPairCut bool
+	// unheardUntil is when it will have heard from each machine of its region that was last seen to be missing.
+	unheardUntil time.Duration
 	// seated says that it has been a voter of the directory.
 	seated bool
 	// ruled says that it has known its region to be the survivor.
@@ -44,6 +44,9 @@ type upsets struct {
 
 // disksWordLasts is the 30 s for which a node keeps it, and the time that the word may take to arrive.
 const disksWordLasts = 40 * time.Second
+
+// heardWithin is how long a machine that has returned may take to exchange heartbeats with the others.
+const heardWithin = 100 * time.Millisecond
 
 func (u *upsets) swapDisk() {
 	u.swapped = true
@@ -70,7 +73,6 @@ func (r *run) noteRestart(p *process) {
 	u.noteRestart(!p.hasProof() || u.logDamaged || u.ruined)
 	u.startedAt = r.world.Now()
 	u.missedAMachine = u.missedAMachine || r.missesAnotherMachine(p)
-	u.restartedInPairCut = u.restartedInPairCut || p.pairCutUntil > r.world.Now()
 	r.noteOverlaps(p.region())
 }
 
@@ -78,7 +80,7 @@ func (r *run) missesAnotherMachine(p *process) bool {
 	missing := func(other *process) bool {
 		return other != p && (other.cutOffUntil > r.world.Now() || other.pauses > 0)
 	}
-	return slices.ContainsFunc(r.nodes[p.region()], missing)
+	return p.pairCutUntil > r.world.Now() || slices.ContainsFunc(r.nodes[p.region()], missing)
 }
 
 // noteReplicas runs at each watch, for a node that runs.
@@ -99,12 +101,16 @@ func (r *run) noteReplicas(p *process, replicas []replica.ReplicaReport) {
 		u.recovering = false
 		u.doubted = false
 	}
-	u.vouched = u.vouched || r.world.Now() < u.vouchedUntil && !r.allPresent(p.region())
+	if !r.allPresent(p.region()) {
+		u.unheardUntil = r.world.Now() + watchEvery + heardWithin
+		u.vouched = u.vouched || r.world.Now() < u.vouchedUntil
+	}
 }
 
 func (r *run) noteWordForDisks(p *process) {
-	p.sinceRest.vouchedUntil = r.world.Now() + disksWordLasts
-	p.sinceRest.vouched = p.sinceRest.vouched || !r.allPresent(p.region()) || r.hasStalledDisk(p.region())
+	u := &p.sinceRest
+	u.vouchedUntil = r.world.Now() + disksWordLasts
+	u.vouched = u.vouched || !r.allPresent(p.region()) || r.world.Now() < u.unheardUntil || r.hasStalledDisk(p.region())
 }
 
 // hasStalledDisk reports whether a machine may be too slow to compare logs, so that a word for the disks leaves it out.
