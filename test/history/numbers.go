@@ -107,7 +107,8 @@ func (k stockKeeper) checkNumbers() {
 			second := taker{w, i, cmp.Or(original, w)}
 			for _, first := range takers[n] {
 				sameOrder := first.op == i && contentOf(first.ops) == contentOf(w.ops)
-				inOneOrder := first.line == w.line && w.line != nil
+				// Nothing shows which write a lost one followed, so it may have been put after another history's.
+				inOneOrder := first.line == w.line && w.line != nil && (first.fate == lost) == (w.fate == lost)
 				if (original != nil && first.fate != lost || first.givenTo != first.write && w.fate != lost) && !k.rivalMayFollow(0) {
 					inOneOrder = true
 				}
