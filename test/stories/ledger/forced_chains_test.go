@@ -99,6 +99,40 @@ func TestNoIfRestsOnAnOverrideFromBeforeTheUpgrade(t *testing.T) {
 	}
 }
 
+// The parcel is just as its write left it. Only the order, which that write was forced over, told of West's restock.
+func TestNoETagRestsOnAnOverrideOfAnotherRecordFromBeforeTheUpgrade(t *testing.T) {
+	StartBeforeUpgrade(t)
+	pack, parcel := mergeIntoOrder(`{"status":"packed"}`, ""), &pb.Op{Key: "parcel", Value: []byte(`{}`)}
+	ifPacked := &pb.Op{Key: "order", Check: true, If: []byte(`{"/status":"packed"}`)}
+	for name, commits := range map[string][][]*pb.Op{"one commit": {{pack, parcel}}, "a check": {{pack}, {ifPacked, parcel}}} {
+		t.Run(name, func(t *testing.T) {
+			c, opened := openShop(t)
+			c.Cut()
+			var packed string
+			for _, ops := range commits {
+				packed = c.Must(East, commitInShop(ops...).CloneVT()).GetCommit().Etag
+			}
+			c.Strand("acme", commitInShop(&pb.Op{Key: "parcel", IfMatch: &packed}, addCrates(1)))
+			c.Insist(West, commitInShop(mergeIntoOrder(cancelled, opened), addCrates(1)), "")
+			forceEach(c)
+			c.WantRecord("stock", `{"n":2}`)
+			c.Upgrade()
+			c.Expect(pb.Code_CODE_PRECONDITION_FAILED, West, Force(c.Ledger(West)[len(commits)].Id))
+		})
+	}
+}
+
+func TestAnETagFromBeforeTheUpgradeMatchesAReplayThatOnlyAddedElsewhere(t *testing.T) {
+	StartBeforeUpgrade(t)
+	c, opened := openShop(t)
+	c.Cut()
+	reserved := c.Must(East, commitInShop(mergeIntoOrder(`{"status":"reserved"}`, opened), addCrates(-1))).GetCommit().Etag
+	c.Strand("acme", commitInShop(mergeIntoOrder(cancelled, reserved), addCrates(1)))
+	forceEach(c)
+	c.WantRecord("stock", `{"n":1}`)
+	c.WantRecord("order", cancelled)
+}
+
 func TestForceRestocksNothingWhoseReservationItRefused(t *testing.T) {
 	c, opened := openShop(t)
 	c.Cut()

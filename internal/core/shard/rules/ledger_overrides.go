@@ -59,10 +59,13 @@ func (j Judging) restsOnOverride(op *edit.Op) bool {
 // authors. Earlier items of its branch may then have overridden, and left no mark.
 func predatesOverrideMarks(item *shardpb.Item) bool { return item.Write.By == "" }
 
-// restsOnRemake reports whether a condition looks at anything that a replay has put, deleted or
-// merged. An ETag needs no such rule, since it matches only the very document that it names (holdsRemakeOf).
+// restsOnRemake reports whether a condition looks at anything that a replay has put, deleted or merged. An ETag matches
+// only the very document that it names (holdsRemakeOf), so it rests on nothing but the other records of its commit.
 func (j Judging) restsOnRemake(op *edit.Op) bool {
 	tenant := j.item.Write.Tenant
+	if NamesETag(op.Op) && j.lastReplayReachedBeyond(op.Key) {
+		return true
+	}
 	var writers []uint64
 	op.Compared(func(f edit.Field, last bool) {
 		writers = append(writers, WritersOf(j.markOf(tenant, op.Key, FieldMark{f, MarkMerged}))...)
@@ -74,10 +77,35 @@ func (j Judging) restsOnRemake(op *edit.Op) bool {
 		last := j.LastWrite(tenant, op.Key, j.Get(j.Record(tenant, op.Key)), j.deletesKnown)
 		writers = append(writers, j.OwnMark(tenant, op.Key, last).Base)
 	}
-	replayed := func(item *shardpb.Item) bool { return item.State == ledger.Replayed } // A client's retry overrides nothing.
-	return slices.ContainsFunc(writers, func(seq uint64) bool {
-		return seq > j.fork && slices.ContainsFunc(j.remadeBy(tenant, seq), replayed)
-	})
+	return slices.ContainsFunc(writers, func(seq uint64) bool { return j.replayedAt(seq) != nil })
+}
+
+// replayedAt returns the item that a write since the fork is the replay of, or nil. A client's retry overrides nothing.
+func (j Judging) replayedAt(seq uint64) *shardpb.Item {
+	if seq <= j.fork {
+		return nil
+	}
+	for _, item := range j.remadeBy(j.item.Write.Tenant, seq) {
+		if item.State == ledger.Replayed {
+			return item
+		}
+	}
+	return nil
+}
+
+// lastReplayReachedBeyond reports whether a record was last written by a replay that did more than add to some other.
+func (j Judging) lastReplayReachedBeyond(key string) bool {
+	tenant := j.item.Write.Tenant
+	outline := j.replayedAt(keyspace.ParseRecord(j.Get(j.Record(tenant, key))).Seq)
+	if outline == nil {
+		return false
+	}
+	item := outline.CloneVT()
+	j.LoadOps(item)
+	if item.Write.Asked == nil {
+		return slices.ContainsFunc(item.Write.Ops, func(op *pb.Op) bool { return op.Key != key })
+	}
+	return slices.ContainsFunc(j.parseAsked(item.Write).Ops, func(op edit.Op) bool { return op.Key != key && op.Add == nil })
 }
 
 // overrides reports whether the item's replay would override, given the stored record of each operation. It is taken to
