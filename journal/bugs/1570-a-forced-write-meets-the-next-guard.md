@@ -8,7 +8,7 @@
 
 **Before the upgrade.** An override leaves no mark until an upgrade from 0.3.0 is finished. So for a write from before then, any replay counts as one: its `if`, `*` or `if_none_match` fails on what a replay has set (`restsOnRemake`). Some sound commits are refused for that.
 
-**Left.** For such a write an ETag goes by its own record alone. It can match a commit that was itself replayed on an unmarked override of another record.
+Its ETag at first went by its own record alone, and so matched a commit that had been forced over another. It now fails on a replay that put, deleted, merged or checked any other record. An add elsewhere does not count, so a reservation and its cancellation still replay.
 
 **Test.** `test/stories/ledger/forced_chains_test.go`.
 

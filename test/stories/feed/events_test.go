@@ -107,6 +107,25 @@ func TestLagGrowsInACutThoughThePageIsCaughtUp(t *testing.T) {
 	k.lagIs(East, 0, 2*time.Second)
 }
 
+// The write may yet cross the link and survive, for as long as West waits out East's lease.
+func TestLagCountsADeposedRegionsWritesUntilTheShardTakesOver(t *testing.T) {
+	c := NewCluster(t)
+	c.Create("acme", East)
+	c.Converge()
+	k := follow(c, &pb.ChangesRequest{})
+	k.lagIs(West, 0, 2*time.Second)
+	c.Cut()
+	c.Must(East, Put("acme", "a", "1", ""))
+	written := c.Now()
+	c.Run(10 * time.Second)
+
+	c.Must(West, Failover(East))
+	c.Run(300 * time.Millisecond)
+	Equal(c, "the deposed region", c.Status(West).Deposed, East)
+	k.lagIs(West, c.Now()-written, 20*time.Second)
+	Equal(c, "the owner", c.Tenant(West, "acme").Owner, East)
+}
+
 func TestLagCountsAConsumersOwnBacklog(t *testing.T) {
 	c := NewCluster(t)
 	c.Create("acme", East)

@@ -7,6 +7,7 @@ import (
 	"tidewell.dev/homeport/internal/core/shard"
 	"tidewell.dev/homeport/internal/core/shard/cache"
 	"tidewell.dev/homeport/internal/core/shard/mirror"
+	"tidewell.dev/homeport/internal/core/shard/ownership"
 	"tidewell.dev/homeport/internal/core/shard/reads"
 	"tidewell.dev/homeport/internal/machine"
 	pb "tidewell.dev/homeport/proto/homeportv1"
@@ -259,12 +260,14 @@ type finding struct {
 	completeAt machine.Instant
 }
 
-// completeAt returns an instant by which neither region had acknowledged a write that the replica lacks, or zero. A
-// region that is deposed acknowledges none.
+// completeAt returns an instant by which neither region had acknowledged a write that the replica lacks, or zero. Once
+// the shard has taken over, whatever it lacks of the deposed region's is stranded. Until then that may still arrive.
 func (r *reader) completeAt(s *shard.Shard) machine.Instant {
 	own, lag := s.CurrentAsOf(), r.mirror.Lag(s.ID)
+	standing, term := r.fence.lease.Standing(), ownership.Term(s.ShardState().Term)
+	tookOver := term.Number() >= standing.Term && term.Survivor() == r.region
 	switch {
-	case r.fence.lease.Standing().Deposed == r.region.Other():
+	case standing.Deposed == r.region.Other() && tookOver:
 		return own
 	case lag >= pb.UnknownLag:
 		return 0
