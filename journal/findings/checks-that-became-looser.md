@@ -35,3 +35,17 @@ Another such reader went through the changes from `4f74bf2d` to `7e04bda9`. It j
 
 No second reader has seen two other changes. The set-up of `torn_test.go` repeats until its write lies in the last segment.
 And `TestAReadThatIsPassedOnShowsNoLessThanBefore` has its three nodes read side by side, since twelve reads in a row fitted its window only by luck. It still catches its planted bug.
+
+## From the last 10,000 seeds
+
+No second reader has seen these yet. Each seed is in [seeds that still fail](seeds-that-still-fail.md).
+
+| Where | What can pass now | Only if |
+|---|---|---|
+| `forkChosenAgainst` | A write that the other region showed, or a `both` write, ends in the ledger when its *own* region's side of a fork is kept | That region lost disks, and an operator then chose its side |
+| `givenUpWithoutLog` | An acknowledged write is left only in its records, and reads may have shown it, as after lost disks | Its region had abandoned a log, there was a rival takeover, and an operator kept the other side. Its token must say `lost`, a loss must be listed, and each put that nothing replaced must be filed |
+| `mayShareNumbersWithRival` | An item says `guard` for its number | Rivals each created its tenant |
+| `checkNumbers` | A stranded write that nobody was told of has the number of a lost one, though the checker has put the two on one branch | Disks were lost, and the item is not replayed. The same was allowed on two branches |
+| `wasCreatedAgainAfterRivals` | An acknowledged index is gone | After rival takeovers, the tenant's creation was stranded and replayed |
+| `missesAnotherMachine` | The operator speaks for a region whose rebooted node was cut from one other | The standing word is set. The same was allowed for its peer region |
+| `unheardUntil` | The operator speaks after a word for the disks | A machine had returned under 200 ms before that word |

@@ -2,6 +2,7 @@ package history
 
 import (
 	"slices"
+	"strings"
 	"time"
 
 	"tidewell.dev/homeport/internal/limits"
@@ -24,7 +25,7 @@ const forever = time.Duration(1<<63 - 1)
 
 // disksLostSince reports whether what either region held at that time may have been lost.
 func (c *checker) disksLostSince(at time.Duration) bool {
-	return c.during(LostDisks, at, forever) != nil
+	return c.during(LostDisks, at, forever) != nil || c.givenUpWithoutLog(pb.East, at) || c.givenUpWithoutLog(pb.West, at)
 }
 
 // disksLostIn is disksLostSince for one region.
@@ -127,7 +128,8 @@ func (c *checker) copyGivenUp(region pb.Region, at time.Duration) bool {
 	lets := func(f *Fault) bool {
 		return (f.Kind == FalseWord || f.Kind == GivenUp && f.Target == region.Name()) && f.overlaps(at, forever)
 	}
-	return c.disksLostIn(region, at) || c.disksLostIn(region.Other(), at) && slices.ContainsFunc(c.faults, lets)
+	return c.disksLostIn(region, at) || c.disksLostIn(region.Other(), at) && slices.ContainsFunc(c.faults, lets) ||
+		c.givenUpWithoutLog(region, at)
 }
 
 // bothCopiesGivenUp reports whether a write that both regions had at that time may not survive. One region's lost disks are not enough,
@@ -140,9 +142,24 @@ func (c *checker) bothCopiesGivenUp(writer pb.Region, at time.Duration) bool {
 
 // givenUpSince reports whether an operator later let the other region take over, though that had lost disks.
 func (c *checker) givenUpSince(region pb.Region, at time.Duration) bool {
-	return c.disksLostIn(region.Other(), at) && slices.ContainsFunc(c.faults, func(f *Fault) bool {
+	return c.disksLostIn(region.Other(), at) && c.givenUpAfter(region, at) || c.givenUpWithoutLog(region, at)
+}
+
+func (c *checker) givenUpAfter(region pb.Region, at time.Duration) bool {
+	return slices.ContainsFunc(c.faults, func(f *Fault) bool {
 		return f.Kind == GivenUp && f.Target == region.Name() && f.Start >= at
 	})
+}
+
+// givenUpWithoutLog reports whether a survivor that later had an abandoned log was given up for its rival. Only its
+// records are then left to file.
+func (c *checker) givenUpWithoutLog(region pb.Region, at time.Duration) bool {
+	for log, until := range c.abandonedUntil {
+		if until > at && strings.HasPrefix(log, region.Name()) {
+			return c.givenUpAfter(region, at) && c.rivalMayFollow(0)
+		}
+	}
+	return false
 }
 
 // forkChosenAgainst reports whether a write is in the ledger because a region went on from disks that lacked it, and an

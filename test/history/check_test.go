@@ -32,6 +32,7 @@ func judge(t *testing.T, change func(*story)) *Report {
 	if err != nil {
 		t.Fatal(err)
 	}
+	h.AbandonedUntil = s.AbandonedUntil // No file keeps it.
 	return Check(h)
 }
 

@@ -3,6 +3,7 @@ package history
 import (
 	"slices"
 	"testing"
+	"time"
 
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
@@ -51,6 +52,20 @@ var allowancesForGivingUp = map[string]allowance{
 		},
 		[]func(*story){
 			suffers(LostDisks, "west"),
+			suffers(GivenUp, "east"),
+			func(s *story) { s.inBoth(func(e *ending) { e.losses[0].Cause = "reseed" }) },
+			(*story).filesVanishedRecord,
+		},
+	},
+	"a write of an abandoned log is filed from its records": {
+		ruleSaved,
+		func(s *story) {
+			s.vanishes()
+			s.listsLoss(&pb.LossWindow{Log: "east.0"})
+		},
+		[]func(*story){
+			func(s *story) { s.AbandonedUntil = map[string]time.Duration{"east.0": forever} },
+			suffers(FalseWord, "east"),
 			suffers(GivenUp, "east"),
 			func(s *story) { s.inBoth(func(e *ending) { e.losses[0].Cause = "reseed" }) },
 			(*story).filesVanishedRecord,

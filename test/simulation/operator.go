@@ -179,6 +179,9 @@ func (r *run) take(step recovery.Step, done func()) {
 	if region := r.givenUpBy(step); region.Valid() {
 		f.noteLasting(history.GivenUp, region)
 	}
+	if region := r.forkLostWithoutLog(step); region.Valid() {
+		f.noteLasting(history.GivenUp, region)
+	}
 	if f.region.Valid() {
 		f.keepDown(false, give)
 		return
@@ -208,6 +211,20 @@ func (r *run) givenUpBy(step recovery.Step) pb.Region {
 	for _, assumption := range step.Assumes {
 		if takesOver && assumption.Fact == recovery.NothingElseLeft && !r.disksCurrent(assumption.Region) {
 			return assumption.Region.Other()
+		}
+	}
+	return 0
+}
+
+// forkLostWithoutLog returns the region whose side of a fork a step gives up, if it has abandoned a log since the last rest.
+func (r *run) forkLostWithoutLog(step recovery.Step) pb.Region {
+	order := step.Orders[0]
+	if order.Request.GetVouch().GetFor() != "fork" {
+		return 0
+	}
+	for id := range uint32(r.shards) {
+		if loser := order.Region.Other(); r.history.AbandonedUntil[pb.LogName(loser, id)] > r.restedAt {
+			return loser
 		}
 	}
 	return 0
