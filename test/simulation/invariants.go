@@ -207,7 +207,8 @@ func (r *run) firstSent(call *history.Call) time.Duration {
 }
 
 // byLaterRival reports whether the region that answered a call had itself taken over since the other last did, and
-// so was the only writer. It can still lose to an earlier takeover, but only with its disks, or if those were old.
+// so was the only writer. It can still lose to an earlier takeover, but only with its disks, if those were old, or to
+// a shard that has abandoned its log.
 func (r *run) byLaterRival(ack acknowledgement, since time.Duration) bool {
 	call := ack.Call
 	for _, t := range r.tookOver[call.Region.Other()] {
@@ -217,7 +218,8 @@ func (r *run) byLaterRival(ack acknowledgement, since time.Duration) bool {
 	}
 	later := slices.ContainsFunc(r.tookOver[call.Region], func(t leaseExpiry) bool { return since < t.at && t.at <= call.End+watchEvery })
 	lostAt := r.truth.disksLost[call.Region]
-	return later && (lostAt >= call.End || lostAt > since && r.gaveWayAfter(ack))
+	peerAbandonedLog := r.history.AbandonedUntil[pb.LogName(call.Region.Other(), ack.under.shard)] > since
+	return later && (lostAt >= call.End || (lostAt > since || peerAbandonedLog) && r.gaveWayAfter(ack))
 }
 
 // gaveWayAfter reports whether a shard answered under its own takeover, and only afterwards surrendered. Old disks do so
