@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"os"
 	"testing"
 	"time"
 
@@ -31,24 +32,31 @@ func TestSmallDisks(t *testing.T) {
 	for i := range max(*seeds/4, uint64(len(smallDiskOrdeals))) {
 		list = append(list, *from+i)
 	}
+	logs := slog.DiscardHandler
+	if *replay != 0 {
+		list, logs = []uint64{*replay}, slog.NewTextHandler(os.Stdout, &slog.HandlerOptions{Level: slog.LevelDebug})
+	}
 	for _, seed := range list {
 		ordeal := smallDiskOrdeals[seed%uint64(len(smallDiskOrdeals))]
 		t.Run(fmt.Sprint(ordeal.name, "/", seed), func(t *testing.T) {
 			t.Parallel()
-			r := newRun(seed, slog.DiscardHandler, func(plan *rand.Rand) setting {
+			r := newRun(seed, logs, func(plan *rand.Rand) setting {
 				return setting{
 					nodesPerRegion: 3, shards: pick(plan, 1, 2, 4), tenants: 8, replaceAfter: time.Hour,
 					logRetention: pick(plan, 2*time.Second, time.Hour), logBudgetBytes: 1 << 30,
 					requestGap: 200 * time.Millisecond, kinds: []faultKind{ordeal},
 				}
 			})
-			judge(t, seed, r.through(func() {
+			result := r.through(func() {
 				r.followSmallDisks()
 				r.clients.start()
 				r.world.Run(2 * time.Second)
 				ordeal.inject(&fault{run: r, kind: ordeal.name, rand: r.plan, region: pick(r.plan, regions[:]...)})
 				r.calmDown()
-			}))
+			})
+			if result.Err != nil {
+				t.Errorf("replay it with: go test ./test/simulation -run TestSmallDisks -seed %d\n%s\n%v", seed, result.Setting, result.Err)
+			}
 		})
 	}
 }
