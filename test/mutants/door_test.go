@@ -179,8 +179,13 @@ var doorMutants = []mutant{
 	},
 	{
 		"door: let a follower take entries that it has no room for",
-		[]edit{{"raft/replica/group.go", " || g.lacksRoomFor(m)", ""}},
+		[]edit{{"raft/replica/group.go", " || g.snapshotter.declinesForRoom(m)", ""}},
 		catcher{"test/stories/budgets", "TestAFollowerTakesNoMoreThanItsDiskHasRoomFor"},
+	},
+	{
+		"door: leave a follower with no room for the log without a snapshot",
+		[]edit{{"raft/replica/turn.go", " || pl.snapshotter.starvedOfRoom()", ""}},
+		catcher{"test/stories/budgets", "TestAFollowerWithNoRoomForTheLogCatchesUpFromASmallerSnapshot"},
 	},
 	{
 		"door: let every shard undo at once",

@@ -169,7 +169,7 @@ func (g *Group) screen(from *peer, e envelope) bool {
 			return false
 		}
 		g.memberKeeper.withholdUncommitted(m)
-		if len(m.Entries) > 0 && (g.host.syncer.full() || g.holder.backlogged() || g.lacksMemoryFor(m.Entries) || g.lacksRoomFor(m)) {
+		if len(m.Entries) > 0 && (g.host.syncer.full() || g.holder.backlogged() || g.lacksMemoryFor(m.Entries) || g.snapshotter.declinesForRoom(m)) {
 			return false
 		}
 		g.host.steppedBytes += int64(storedBytes(m.Entries...))

@@ -61,7 +61,7 @@ type follower struct {
 	seeded   bool // this leader sent it whole
 	outgoing *outgoing
 	offerAt  ticks
-	// wantsSnapshot says that it is held, and that its log is of no use to it.
+	// wantsSnapshot says that the log is of no use to it: it is held, or has no room for the next entries.
 	wantsSnapshot bool
 	// sentWhole says that the last chunk of a snapshot has gone, and no word has come that it was installed.
 	sentWhole bool

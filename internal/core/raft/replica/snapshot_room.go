@@ -3,6 +3,8 @@ package replica
 import (
 	"slices"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	"tidewell.dev/homeport/internal/core/raft/replica/replicapb"
 )
 
@@ -23,6 +25,32 @@ func (h *Host) roomForSnapshots() (room int64, known bool) {
 		}
 	}
 	return room, p.DiskTotal > 0
+}
+
+// starvedAfter is how long a follower waits for room for its leader's entries, before it asks for a snapshot in their
+// place. The entries that would free its disk may lie behind those, and a quiet leader keeps them all in its log.
+const starvedAfter = 30 * second
+
+// declinesForRoom is lacksRoomFor, and notes for how long that has been so.
+func (sn *snapshotter) declinesForRoom(m *raftpb.Message) bool {
+	if !sn.lacksRoomFor(m) {
+		sn.declinedAt = 0
+		return false
+	}
+	if !sn.stillDeclines() {
+		sn.declinedSince = sn.host.now
+	}
+	sn.declinedAt = sn.host.now
+	return true
+}
+
+// stillDeclines ends by itself, since a follower that has had its snapshot may be sent no more entries.
+func (sn *snapshotter) stillDeclines() bool {
+	return sn.declinedAt != 0 && sn.host.now-sn.declinedAt < transferTimeout
+}
+
+func (sn *snapshotter) starvedOfRoom() bool {
+	return sn.stillDeclines() && sn.declinedAt-sn.declinedSince >= starvedAfter
 }
 
 // findRoom decides whether an offer can be taken, and whether only as a rehearsal.

@@ -49,6 +49,8 @@ type snapshotter struct {
 	incoming   *incoming
 	seededIn   uint64 // the term whose leader sent this replica whole
 	installing bool
+	// From declinedSince until declinedAt, the disk has had no room for the leader's next entries.
+	declinedSince, declinedAt ticks
 }
 
 // tendOutgoing starts a snapshot if the follower needs one, and gives up on one that is stuck.

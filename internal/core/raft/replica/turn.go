@@ -157,7 +157,8 @@ func (pl *pipeline) send(m *raftpb.Message) {
 	if m.GetType() == raftpb.MsgAppResp || m.GetType() == raftpb.MsgHeartbeatResp {
 		sound := pl.verifier.sound && pl.holder.serving()
 		e.sound = sound && !pl.checker.silenced()
-		e.wantsSnapshot, e.restartID = pl.holder.wantsSnapshot(), wal.LastRestartID(pl.applied.Lineage)
+		e.wantsSnapshot = pl.holder.wantsSnapshot() || pl.snapshotter.starvedOfRoom()
+		e.restartID = wal.LastRestartID(pl.applied.Lineage)
 		m.Commit = new(pl.log.head.Commit) // tells the leader when it may fall silent
 		if sound && e.suspectedLoss.term == 0 {
 			// The voter that suspected it may have been erased before the leader heard. The Restart must not wait until this replica leads.

@@ -20,7 +20,7 @@ type envelope struct {
 	recoveryGeneration uint64
 	suspectedLoss      suspectedLoss
 	sound              bool
-	wantsSnapshot      bool   // it is held
+	wantsSnapshot      bool   // the log is of no use to it
 	restartID          uint64 // of the last Restart that it has applied, or that precedes its append
 	anchor             anchor // of the entry that its append follows; see false_match.go
 }
