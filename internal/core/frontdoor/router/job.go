@@ -83,6 +83,8 @@ type job struct {
 	out, uncertain bool
 	// Of a write that needs the other region, and met a cut: whether its idempotency key was looked for, and found.
 	lookedForRepeat, repeats bool
+	// scanning reports whether a node is making its scan, or has it in its queue. It is nil between attempts (scans.go).
+	scanning func() bool
 	// screening is what lets it be proposed before an upgrade is finished (screening.go).
 	screening *apply.Screening
 	// withheld says that it is a commit for a tenant that did not exist when it was admitted. See admitCommit.
@@ -230,11 +232,15 @@ func (d *dispatcher) start(j *job, maxWait time.Duration) {
 	}
 	if !j.answered() {
 		j.timeout = d.deadlines.At(j.deadline, func() { d.expire(j) })
+		if j.GetRequest() != nil && j.GetRequest().Scans() {
+			d.watchScan(j, idleScanChecks)
+		}
 	}
 }
 
 // advance takes a job's next step.
 func (d *dispatcher) advance(j *job) {
+	j.scanning = nil
 	switch now := d.m.Now(); {
 	case j.answered():
 	case j.hops > 0 && now >= j.deadline:

@@ -91,6 +91,9 @@ func (r *relay) ask(j *job, local *shard.Shard, to machine.Peer) {
 		}
 		r.peers.askInTime(to, j.Question, deadline, j.expiry, grace, passed)
 	} else {
+		if j.GetRequest() != nil && j.GetRequest().Scans() {
+			j.scanning = func() bool { return r.knowsUp(to) }
+		}
 		j.TimeoutMs, j.RemoteFloor = uint32(deadline.Sub(now).Milliseconds()), r.remote.floors[j.Group]
 		r.peers.line.Ask(to, j.Question, deadline, passed)
 	}

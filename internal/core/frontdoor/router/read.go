@@ -58,6 +58,7 @@ func (r *reader) read(j *job) {
 }
 
 func (r *reader) compareReplicas(j *job, s *shard.Shard) {
+	j.scanning = r.local.works
 	s.CompareReplicas(func(found replica.Compared, err error) {
 		switch {
 		case j.answered():
@@ -245,6 +246,7 @@ func (r *reader) queueRead(j *job, s *shard.Shard) {
 		return found.response.SizeVT()
 	}}
 	if request.Scans() {
+		j.scanning = r.local.works
 		r.reads.queueScan(read)
 	} else {
 		r.reads.enqueue(read)

@@ -2,9 +2,11 @@ package router
 
 import (
 	"slices"
+	"time"
 
 	"tidewell.dev/homeport/internal/codec"
 	"tidewell.dev/homeport/internal/core/frontdoor/quota"
+	"tidewell.dev/homeport/internal/machine"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
@@ -87,4 +89,42 @@ func (q *scanQueue) takeEquals(first reading) (equals []reading) {
 		return equal
 	})
 	return equals
+}
+
+// A scan has minutes only to be made. It is refused once so many checks have found that no node is making it.
+const (
+	scanCheckPeriod = 5 * time.Second
+	idleScanChecks  = 3
+)
+
+func (d *dispatcher) watchScan(j *job, checksLeft int) {
+	d.deadlines.At(d.m.Now().Add(scanCheckPeriod), func() {
+		if j.scanning == nil || !j.scanning() {
+			checksLeft--
+		}
+		switch {
+		case j.answered():
+		case checksLeft == 0:
+			d.expire(j)
+		default:
+			d.watchScan(j, checksLeft)
+		}
+	})
+}
+
+// works reports whether this node's disk and workers are getting on with what they were given.
+func (l *localReplicas) works() bool { return !l.host.Health().Hung }
+
+// knowsUp reports whether a directory that has a leader takes a node for up.
+func (r *relay) knowsUp(node machine.Peer) bool {
+	topology := r.directory.Near()
+	if topology == nil || r.directory.HearsNoLeader() {
+		return false
+	}
+	for _, m := range topology.Members {
+		if m.Peer == node {
+			return !m.Down
+		}
+	}
+	return false
 }

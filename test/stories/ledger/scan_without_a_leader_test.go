@@ -1,0 +1,78 @@
+package ledger
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"tidewell.dev/homeport/internal/core"
+	pb "tidewell.dev/homeport/proto/homeportv1"
+	. "tidewell.dev/homeport/test/stories"
+)
+
+func summaryOf(tenant string) *pb.Request {
+	return &pb.Request{Body: &pb.Request_SummarizeStranded{SummarizeStranded: &pb.SummarizeStrandedRequest{Tenant: &tenant}}}
+}
+
+// A scan may take ten minutes. One that no node is making must not keep its caller for that long.
+func TestAScanThatNoNodeMakesIsRefusedInSeconds(t *testing.T) {
+	digest := &pb.Request{Body: &pb.Request_Digest{Digest: &pb.DigestRequest{}}}
+	replicas := &pb.Request{Body: &pb.Request_Digest{Digest: &pb.DigestRequest{Replicas: true}}}
+	for name, fault := range map[string]func(*Node){
+		"killed":     (*Node).Kill,
+		"frozen":     func(n *Node) { n.Machine.Pause() },
+		"hung disks": func(n *Node) { n.Machine.HangDisk() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := NewCluster(t, func(config *core.Config) { config.Shards = 1 })
+			c.Create("acme", East)
+			c.Converge()
+			leader, _ := c.LeaderOf(East, "acme")
+			others := slices.DeleteFunc(slices.Clone(c.Nodes[East]), func(n *Node) bool { return n == leader })
+			fault(leader)
+			fault(others[0])
+			// Only a sync tells a node that its disk hangs.
+			leader.Core.Submit("test", []*pb.Request{Put("acme", "a", "1", "")}, func(*pb.Response) {})
+			for _, when := range []string{"at once", "later"} {
+				requests := []*pb.Request{summaryOf("acme"), digest.CloneVT(), replicas.CloneVT()}
+				answered := make([]bool, len(requests))
+				for i, request := range requests {
+					others[1].Core.Submit("test", []*pb.Request{request}, func(*pb.Response) { answered[i] = true })
+				}
+				c.Run(30 * time.Second)
+				if i := slices.Index(answered, false); i >= 0 {
+					t.Errorf("asked %s, %v has no answer", when, requests[i])
+				}
+			}
+		})
+	}
+}
+
+func TestAScanThatIsUnderWayKeepsItsTime(t *testing.T) {
+	const each = 500
+	c := NewCluster(t, func(config *core.Config) { config.Shards = 1 })
+	c.Create("acme", East)
+	c.Converge()
+	for _, n := range c.Nodes[East] {
+		n.Machine.Slowness = 200 * time.Millisecond
+	}
+	began, answers := c.Now(), 0
+	for _, n := range c.Nodes[East] {
+		for i := range each {
+			request := summaryOf("acme")
+			request.GetSummarizeStranded().Limit = uint32(i + 1) // Equal ones would share a scan.
+			n.Core.Submit("test", []*pb.Request{request}, func(r *pb.Response) {
+				answers++
+				if r.GetError() != nil {
+					t.Errorf("after %v: %v", c.Now()-began, r)
+				}
+			})
+		}
+	}
+	for answers < 3*each {
+		c.Run(time.Second)
+	}
+	if took := c.Now() - began; took < 30*time.Second {
+		t.Errorf("they took only %v, which shows nothing", took)
+	}
+}
