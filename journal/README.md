@@ -805,6 +805,8 @@ what that cost, which test shows it and who found it.
 - [1961. A Python script that ended left its cluster running](bugs/1961-a-python-script-left-its-cluster-running.md)
 - [1980. New commands could not list an old release's credentials](bugs/1980-new-commands-could-not-list-an-old-releases-credentials.md)
 - [2000. The benchmark started from an old read, and called right answers wrong](bugs/2000-a-benchmark-started-from-an-old-read.md)
+- [2080. A summary without a leader hung for ten minutes](bugs/2080-a-summary-without-a-leader-hung.md)
+- [2081. `status --wait` did not wait for nodes that were starting](bugs/2081-status-did-not-wait-for-starting-nodes.md)
 
 ## Old words and new
 

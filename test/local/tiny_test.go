@@ -4,6 +4,8 @@ import (
 	"bufio"
 	"io"
 	"os/exec"
+	"path/filepath"
+	"strings"
 	"testing"
 
 	"tidewell.dev/homeport/test/harness"
@@ -62,5 +64,29 @@ func TestFreePortsAreKeptAndGivenToNewNodes(t *testing.T) {
 	c.Must(c.Do("east-1", "GET", "/v1/tenants", "").OK())
 	if after := c.Node("east-0").HTTP; after != before {
 		t.Errorf("east-0 has moved from %s to %s", before, after)
+	}
+}
+
+func TestStatusWaitsForNodesThatDoNotListenYet(t *testing.T) {
+	t.Parallel()
+	harness.Ports(t) // for its cores
+	dir := harness.Dir(t)
+	succeeds(t, "local", "up", "--dir", dir, "--tiny", "--detach")
+	harness.Attach(t, dir)
+	succeeds(t, "local", "kill", "east", "--dir", dir)
+	succeeds(t, "local", "kill", "west", "--dir", dir)
+
+	status := exec.CommandContext(t.Context(), harness.Binary(t), "status", "--wait", "2m", "--cluster", filepath.Join(dir, "cluster.json"))
+	progress, _ := status.StderrPipe()
+	if err := status.Start(); err != nil {
+		t.Fatal(err)
+	}
+	if line, _ := bufio.NewReader(progress).ReadString('\n'); !strings.Contains(line, "No node answers yet") {
+		t.Fatalf("it says %q", line)
+	}
+	succeeds(t, "local", "start", "east", "--dir", dir)
+	succeeds(t, "local", "start", "west", "--dir", dir)
+	if err := status.Wait(); err != nil {
+		t.Error(err)
 	}
 }

@@ -11,7 +11,6 @@ import (
 
 	"tidewell.dev/homeport/client"
 	"tidewell.dev/homeport/internal/cli/session"
-	"tidewell.dev/homeport/internal/system/clock"
 	"tidewell.dev/homeport/internal/verdict"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
@@ -29,15 +28,14 @@ send. The command fails only if no region answers.`,
   homeport status --region west --shards`,
 		Args: cobra.NoArgs,
 	}
-	wait := command.Flags().Duration("wait", 0,
-		"first wait, at most this long, until the regions serve, are linked and have caught up")
+	session.WaitFlag(command, "first wait, at most this long, until the regions serve, are linked and have caught up")
 	// Off, since there may be thousands. Give it to find the shard behind an alarm. Gain not measured; no journal
 	// entry.
 	shards := command.Flags().Bool("shards", false, "show every shard too")
 	return session.Remote(command, func(s *session.Session, _ []string) error {
-		deadline, progress := time.Now().Add(*wait), s.Progress()
+		progress := s.Progress()
 		regions := askForStatuses(s, *shards)
-		for !regions.verdict().Well && time.Now().Before(deadline) && clock.Sleep(s.Ctx, 250*time.Millisecond) {
+		for !regions.verdict().Well && s.MayAskAgain() {
 			progress("%s", regions.verdict().Headline)
 			regions = askForStatuses(s, *shards)
 		}
@@ -47,7 +45,7 @@ send. The command fails only if no region answers.`,
 		if err := regions.print(s, *shards); err != nil {
 			return err
 		}
-		if *wait > 0 && !regions.verdict().Well {
+		if !s.WaitUntil.IsZero() && !regions.verdict().Well {
 			return errors.New("stopped waiting; the regions are not yet well")
 		}
 		return nil

@@ -12,6 +12,7 @@ import (
 
 	"tidewell.dev/homeport/client"
 	"tidewell.dev/homeport/internal/clusterfile"
+	"tidewell.dev/homeport/internal/system/clock"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
@@ -28,6 +29,8 @@ type Session struct {
 	Regions []pb.Region
 	// Nodes are all that the cluster's file lists.
 	Nodes []clusterfile.Node
+	// WaitUntil is when the time of WaitFlag is up. It is zero if the command has none.
+	WaitUntil time.Time
 }
 
 // Remote gives a command the flags that find a cluster, and runs it in a session.
@@ -59,6 +62,28 @@ func Remote(command *cobra.Command, run func(s *Session, args []string) error) *
 	return command
 }
 
+const waitsForNodes = "waitsForNodes"
+
+// WaitFlag adds --wait, whose time also covers nodes that are starting and do not listen yet.
+func WaitFlag(command *cobra.Command, usage string) {
+	command.Flags().Duration("wait", 0, usage)
+	command.Flags().Lookup("wait").Annotations = map[string][]string{waitsForNodes: {}}
+}
+
+// MayAskAgain pauses, and reports whether WaitUntil allows another try.
+func (s *Session) MayAskAgain() bool {
+	return time.Now().Before(s.WaitUntil) && clock.Sleep(s.Ctx, 250*time.Millisecond)
+}
+
+func (s *Session) knock() error {
+	err, progress := s.Client.Knock(s.Ctx), s.Progress()
+	for err != nil && s.MayAskAgain() {
+		progress("No node answers yet: %v", err)
+		err = s.Client.Knock(s.Ctx)
+	}
+	return err
+}
+
 func connect(command *cobra.Command) (*Session, error) {
 	flag := func(name string) string { return command.Flags().Lookup(name).Value.String() }
 	layout, err := clusterfile.Read(flag("cluster"))
@@ -72,6 +97,11 @@ func connect(command *cobra.Command) (*Session, error) {
 	}
 	s := &Session{Ctx: command.Context(), Terminal: NewTerminal(command, flag("json") == "true")}
 	s.Nodes = layout.Nodes()
+	if wait := command.Flags().Lookup("wait"); wait != nil && wait.Annotations[waitsForNodes] != nil {
+		if longest, _ := command.Flags().GetDuration("wait"); longest > 0 {
+			s.WaitUntil = time.Now().Add(longest)
+		}
+	}
 	seeds := map[pb.Region][]string{}
 	for _, region := range []pb.Region{pb.East, pb.West} {
 		if only := flag("region"); only == "" || only == region.Name() {
@@ -92,7 +122,7 @@ func connect(command *cobra.Command) (*Session, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := s.Client.Knock(s.Ctx); err != nil {
+	if err := s.knock(); err != nil {
 		s.Client.Close()
 		return nil, fmt.Errorf("cannot reach any node of %s: %w\n"+
 			`Check that they run, and that %s has their addresses and, for TLS, their "ca"`,
