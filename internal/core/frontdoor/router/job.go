@@ -230,11 +230,12 @@ func (d *dispatcher) start(j *job, maxWait time.Duration) {
 	} else {
 		d.receive(j)
 	}
-	if !j.answered() {
+	switch {
+	case j.answered():
+	case j.isScan():
+		d.watchScan(j, idleScanChecks)
+	default:
 		j.timeout = d.deadlines.At(j.deadline, func() { d.expire(j) })
-		if j.GetRequest() != nil && j.GetRequest().Scans() {
-			d.watchScan(j, idleScanChecks)
-		}
 	}
 }
 

@@ -91,7 +91,7 @@ func (r *relay) ask(j *job, local *shard.Shard, to machine.Peer) {
 		}
 		r.peers.askInTime(to, j.Question, deadline, j.expiry, grace, passed)
 	} else {
-		if j.GetRequest() != nil && j.GetRequest().Scans() {
+		if j.isScan() {
 			j.scanning = func() bool { return r.knowsUp(to) }
 		}
 		j.TimeoutMs, j.RemoteFloor = uint32(deadline.Sub(now).Milliseconds()), r.remote.floors[j.Group]

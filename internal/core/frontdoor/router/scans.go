@@ -97,14 +97,16 @@ const (
 	idleScanChecks  = 3
 )
 
+func (j *job) isScan() bool { return j.GetRequest() != nil && j.GetRequest().Scans() }
+
 func (d *dispatcher) watchScan(j *job, checksLeft int) {
-	d.deadlines.At(d.m.Now().Add(scanCheckPeriod), func() {
+	j.timeout = d.deadlines.At(min(j.deadline, d.m.Now().Add(scanCheckPeriod)), func() {
 		if j.scanning == nil || !j.scanning() {
 			checksLeft--
 		}
 		switch {
 		case j.answered():
-		case checksLeft == 0:
+		case checksLeft == 0, d.m.Now() >= j.deadline:
 			d.expire(j)
 		default:
 			d.watchScan(j, checksLeft)
