@@ -216,7 +216,7 @@ mutants:
 # Runs every fuzz target in turn. Commit an input that fails: from then on it runs with the tests.
 fuzz: FUZZTIME ?= 10s
 fuzz:
-	@grep -rHo --include='*_test.go' '^func Fuzz[A-Za-z]*' client cmd internal test/history test/stories | while IFS=: read -r file declaration; do \
+	@grep -rHo --include='*_test.go' '^func Fuzz[A-Za-z]*' client cmd internal proto test/history test/stories | while IFS=: read -r file declaration; do \
 		echo "$$file: $${declaration#func }"; \
 		go test "./$$(dirname "$$file")" -run '^$$' -fuzz "^$${declaration#func }\$$" -fuzztime $(FUZZTIME) -fuzzminimizetime 10x || exit 1; \
 	done

@@ -11,6 +11,8 @@ import (
 
 	jsonpatch "github.com/evanphx/json-patch/v5"
 	"github.com/go-json-experiment/json/jsontext"
+
+	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
 // plain is JSON on whose meaning all parsers agree: it repeats no name, and has no half of a surrogate pair.
@@ -95,13 +97,16 @@ func patched(document string, operation map[string]any) (string, error) {
 	return string(after), err
 }
 
+// The library takes "+1", "-0" and "01" for indexes, and an empty name for no step at all.
+func libraryIsLax(pointer string) bool {
+	return strings.ContainsAny(pointer, "+-") || strings.Contains(pointer+"/", "//") ||
+		strings.Count(pointer, "/0") > strings.Count(strings.ReplaceAll(pointer, "/", "//")+"/", "/0/")
+}
+
 func checkAdd(t *testing.T, document, pointer string, by int64) {
 	after, err := apply(document, add(pointer, by))
 	_, invalid := Parse(ops{add(pointer, by)})
-	// The library takes "+1", "-0" and "01" for indexes, and an empty name for no step at all.
-	lax := strings.ContainsAny(pointer, "+-") || strings.Contains(pointer+"/", "//") ||
-		strings.Count(pointer, "/0") > strings.Count(strings.ReplaceAll(pointer, "/", "//")+"/", "/0/")
-	if invalid != nil || lax || !plain(document) {
+	if invalid != nil || libraryIsLax(pointer) || !plain(document) {
 		return
 	}
 	sum, isInteger := new(big.Int), false
@@ -134,6 +139,34 @@ func FuzzAdd(f *testing.F) {
 	f.Add(`{"a": [1, {"b/": -7}], "c": 1.50}`, "/a/1/b~1", int64(3))
 	f.Add(`9223372036854775807`, "", int64(1))
 	f.Fuzz(checkAdd)
+}
+
+// FuzzNext demands that a number is set just where the library's "replace" would set it, or its "add" in an object.
+func FuzzNext(f *testing.F) {
+	f.Add(`{"a": [1, {"b/": -7}], "c": 1.50}`, "/a/1/no")
+	f.Add(`{"a": [1, 2]}`, "/a/1")
+	f.Fuzz(func(t *testing.T, document, pointer string) {
+		next := &pb.Op{Key: "k", Next: &pb.Next{Sequence: "orders", Path: pointer}}
+		_, invalid := Parse(ops{next})
+		if invalid != nil || !json.Valid([]byte(document)) {
+			return
+		}
+		after, err := apply(document, next)
+		if libraryIsLax(pointer) || !plain(document) {
+			return
+		}
+		want, missing := patched(document, map[string]any{"op": "replace", "path": "/v" + pointer, "value": 0})
+		parent := "/v" + pointer[:strings.LastIndex(pointer, "/")]
+		if copied, err := patched(document, map[string]any{"op": "copy", "from": parent, "path": "/was"}); err == nil {
+			if _, isObject := decoded(t, copied).(map[string]any)["was"].(map[string]any); isObject {
+				want, missing = patched(document, map[string]any{"op": "add", "path": "/v" + pointer, "value": 0})
+			}
+		}
+		if (err == nil) != (missing == nil) ||
+			err == nil && !reflect.DeepEqual(decoded(t, string(wrapped(after))), decoded(t, want)) {
+			t.Fatalf("a next at %q made %s into %s (%v), and the library into %s (%v)", pointer, document, after, err, want, missing)
+		}
+	})
 }
 
 func FuzzIf(f *testing.F) {

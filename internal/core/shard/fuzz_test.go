@@ -7,6 +7,7 @@ import (
 	"tidewell.dev/homeport/internal/core/shard/apply"
 	"tidewell.dev/homeport/internal/core/shard/cache"
 	"tidewell.dev/homeport/internal/core/shard/keyspace"
+	"tidewell.dev/homeport/internal/core/shard/rules"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
@@ -20,6 +21,8 @@ func FuzzStoredValue(f *testing.F) {
 		keyspace.ParseRow(b)
 		keyspace.ParseRun(1, b)
 		keyspace.ParseIdempotencyRecord(b)
+		keyspace.ParseCondemnation(b)
+		rules.DecodeResults(string(b))
 		(&cache.BloomFilter{}).AddKey(b, nil)
 		apply.SiftSameKeyItems(&cache.BloomFilter{}, b, b)
 	})

@@ -107,7 +107,7 @@ func holdingAllButWarm() (*script, <-chan func(*pb.Response)) {
 	}}, held
 }
 
-func startNode(t *testing.T, backend Backend, isLean bool) (*Server, string) {
+func startNode(t testing.TB, backend Backend, isLean bool) (*Server, string) {
 	s, _ := start(t, backend)
 	if !isLean {
 		s.front = s.http
@@ -168,6 +168,29 @@ func TestAPollerAnswersAsNetHTTPDoes(t *testing.T) {
 			}
 		}
 	}
+}
+
+func FuzzAPollerAnswersAsNetHTTPDoes(f *testing.F) {
+	f.Add("GET", "acme/records/a%2Fb?latest=true&wait=1s", "Homeport-After: t", "")
+	f.Add("GET", "acme/indexes/open/records?eq=%5B1%5D&limit=5", `If-None-Match: "e"`, "")
+	f.Add("PUT", "acme/records/k", `If-Match: "e"`, `{"a": 1}`)
+	f.Add("POST", "acme/commits", "Idempotency-Key: 7", `{"ops":[{"delete":"k"},{"next":"orders"}]}`)
+	f.Add("POST", "acme/reads", "Accept: */*", `{"keys":["a","\u00e9"]}`)
+	quick, quickAddress := startNode(f, echoing(), true)
+	full, fullAddress := startNode(f, echoing(), false)
+	f.Fuzz(func(t *testing.T, method, rest, header, body string) {
+		request := requestOf(tenantToken, method, rest, body, header)
+		parsed, err := http.ReadRequest(bufio.NewReader(strings.NewReader(request)))
+		if err != nil || parsed.ContentLength != int64(len(body)) || method == http.MethodHead {
+			return // The answer might never come, or never end.
+		}
+		want := connect(t, full, fullAddress, tenantToken).ask(request)
+		c := crowd(t, quick, quickAddress, tenantToken)[0]
+		c.joinPoller()
+		if got := c.ask(request); got != want {
+			t.Errorf("to %.300q a poller answered\n%.500q\nand net/http\n%.500q", request, got, want)
+		}
+	})
 }
 
 func TestAPollerServesNoRevokedToken(t *testing.T) {

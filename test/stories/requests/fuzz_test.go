@@ -1,30 +1,40 @@
 package requests
 
 import (
+	"encoding/base64"
+	"encoding/binary"
 	"math"
 	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
 
+	"github.com/zeebo/xxh3"
 	"google.golang.org/protobuf/encoding/protowire"
 
+	"tidewell.dev/homeport/internal/index"
 	"tidewell.dev/homeport/internal/machine"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 	. "tidewell.dev/homeport/test/stories"
 )
 
 // Peers are trusted to tell the truth, so all that is asked of a node that is sent nonsense is that it
-// does not stop. The consensus library does stop on a lie, by design, and so Raft's topic is fuzzed
-// only as far as its decoder, in package replica.
-const firstTopic, lastTopic = machine.TopicHeartbeat, machine.TopicSeed
+// does not stop. The consensus library does stop on a lie, by design, and so Raft's topics are fuzzed
+// only as far as their decoder, in package replica.
+var topics = []machine.Topic{
+	machine.TopicHeartbeat, machine.TopicSnapshot, machine.TopicDirectory, machine.TopicTopology, machine.TopicLease,
+	machine.TopicGrant, machine.TopicCall, machine.TopicMirror, machine.TopicMirrorBeat, machine.TopicRemoteWrite,
+	machine.TopicSeed, machine.TopicRemoteView, machine.TopicLagProbes, machine.TopicRollCall, machine.TopicRemoteBody,
+	machine.TopicRemoteRead, machine.TopicRemotePage, machine.TopicRepair, machine.TopicGap, machine.TopicParcel,
+	machine.TopicStopping, machine.TopicKnock, machine.TopicKnockAnswer, machine.TopicPieces,
+}
 
 // FuzzMessage has every node send any bytes to every other, on every topic.
 func FuzzMessage(f *testing.F) {
 	f.Add([]byte{0x0a, 0x00, 0x12, 0x00, 0x22, 0x00, 0x2a, 0x00})
 	f.Fuzz(func(t *testing.T, body []byte) {
 		c := NewCluster(t)
-		for topic := firstTopic; topic <= lastTopic; topic++ {
+		for _, topic := range topics {
 			for _, from := range c.EveryNode() {
 				for _, to := range c.EveryNode() {
 					if topic.Allowed(from.Peer.Site, to.Peer.Site) {
@@ -40,11 +50,11 @@ func FuzzMessage(f *testing.F) {
 // FuzzMangledMessages reaches what arbitrary bytes rarely do. During writes, a takeover, a rejoin and a
 // re-seed, some of one topic's real messages are preceded by a replica with one field changed.
 func FuzzMangledMessages(f *testing.F) {
-	for topic := firstTopic; topic <= lastTopic; topic++ {
+	for _, topic := range topics {
 		f.Add(uint8(topic), uint64(1), uint8(4))
 	}
 	f.Fuzz(func(t *testing.T, topic uint8, seed uint64, rarity uint8) {
-		if machine.Topic(topic) < firstTopic || machine.Topic(topic) > lastTopic {
+		if !slices.Contains(topics, machine.Topic(topic)) {
 			return
 		}
 		c := NewCluster(t)
@@ -145,6 +155,8 @@ func naming(text string) []*pb.Request {
 		{Body: &pb.Request_ListAudit{ListAudit: &pb.ListAuditRequest{Cursor: text}}},
 		{Body: &pb.Request_GetOperation{GetOperation: &pb.GetOperationRequest{Id: text}}},
 		Resolve(text, true),
+		{Body: &pb.Request_List{List: &pb.ListRequest{Tenant: "acme", Cursor: text, Snapshot: true, Reverse: true}}},
+		{Body: &pb.Request_Snapshot{Snapshot: &pb.SnapshotRequest{Tenant: "acme", Moment: &text}}},
 	}
 }
 
@@ -168,5 +180,41 @@ func FuzzTokensCursorsAndIDs(f *testing.F) {
 				t.Fatalf("%v was answered %v", request, e)
 			}
 		}
+	})
+}
+
+// FuzzMadeUpCursors gives any bytes the form of a feed's cursor and of an index's, which anybody can do. Each must be
+// answered, and stop no node.
+func FuzzMadeUpCursors(f *testing.F) {
+	c := StartCluster(f, 3)
+	c.Create("acme", East)
+	definition := &pb.IndexDefinition{Fields: []string{"/n"}}
+	put := &pb.PutIndexRequest{Tenant: "acme", Name: "by-n", Definition: definition}
+	c.Must(East, &pb.Request{Body: &pb.Request_PutIndex{PutIndex: put}})
+	for _, key := range []string{"a", "b", "c"} {
+		c.Must(East, Put("acme", key, `{"n":1}`, ""))
+	}
+	c.Converge()
+	changes := func(cursor string) *pb.Request {
+		q := &pb.ChangesRequest{Tenant: new("acme"), Cursor: cursor, Limit: 1}
+		return &pb.Request{Body: &pb.Request_Changes{Changes: q}}
+	}
+	const checksumBytes = 4
+	cursor := ""
+	for range 4 {
+		cursor = c.Must(East, changes(cursor)).GetChanges().Next
+		body, _ := base64.RawURLEncoding.DecodeString(cursor)
+		f.Add(body[:len(body)-checksumBytes], false)
+	}
+	f.Fuzz(func(t *testing.T, body []byte, reverse bool) {
+		c.TB = t
+		checked := binary.BigEndian.AppendUint32(slices.Clip(body), uint32(xxh3.HashSeed(body, xxh3.HashString("acme/0/1"))))
+		row := pb.ListCursor{Key: index.Tag(definition) + string(body)}
+		list := &pb.ListRequest{Tenant: "acme", Index: &put.Name, Cursor: row.String(), Reverse: reverse}
+		for _, region := range []pb.Region{East, West} {
+			c.Do(region, changes(base64.RawURLEncoding.EncodeToString(checked)))
+			c.Do(region, &pb.Request{Body: &pb.Request_List{List: list}})
+		}
+		survive(c, 0)
 	})
 }

@@ -25,19 +25,39 @@ func spoiled(random *rand.Rand) []byte {
 	return head
 }
 
+// isTaken demands that a head which is taken is read as net/http reads it.
+func isTaken(t *testing.T, sent []byte) bool {
+	x := exchanges.Get().(*exchange)
+	defer x.release()
+	headBytes := x.parse(t.Context(), sent, "/v1/tenants/")
+	if headBytes == 0 {
+		return false
+	}
+	rest := bufio.NewReaderSize(bytes.NewReader(sent), len(sent))
+	want, err := http.ReadRequest(rest)
+	if err != nil {
+		t.Fatalf("%q was read as %v, and net/http refused it: %v", sent, meaning(&x.request), err)
+	}
+	if rest.Buffered() != len(sent)-headBytes || !reflect.DeepEqual(meaning(&x.request), meaning(want)) {
+		t.Fatalf("%q was read as %v, and by net/http as %v", sent, meaning(&x.request), meaning(want))
+	}
+	return true
+}
+
+func FuzzHead(f *testing.F) {
+	random := rand.New(rand.NewPCG(1, 1))
+	for range 20 {
+		f.Add(spoiled(random))
+	}
+	f.Fuzz(func(t *testing.T, sent []byte) { isTaken(t, sent) })
+}
+
 func TestAHeadThatIsTakenIsReadAsNetHTTPReadsIt(t *testing.T) {
 	random, taken := rand.New(rand.NewPCG(1, 1)), 0
 	for range 100_000 {
-		sent, x := spoiled(random), exchanges.Get().(*exchange)
-		if headBytes := x.parse(t.Context(), sent, "/v1/tenants/"); headBytes > 0 {
+		if isTaken(t, spoiled(random)) {
 			taken++
-			rest := bufio.NewReader(bytes.NewReader(sent))
-			want, err := http.ReadRequest(rest)
-			if err != nil || rest.Buffered() != len(sent)-headBytes || !reflect.DeepEqual(meaning(&x.request), meaning(want)) {
-				t.Fatalf("%q was read as %v, and by net/http as %v (%v)", sent, meaning(&x.request), want, err)
-			}
 		}
-		x.release()
 	}
 	if taken < 30_000 {
 		t.Fatalf("only %d heads were taken", taken)
