@@ -30,7 +30,7 @@ var dictionaryMutants = []mutant{
 	{
 		"dictionaries: never mend one copy from the other",
 		[]edit{{"shard/rebuild/rebuild.go", "r.offer(\"\", \"\", src.Get(key))", "_ = key"}},
-		catcher{"test/stories/damage", "TestEitherCopyOfADictionaryMendsTheOther"},
+		catcher{"internal/core/shard", "TestADictionaryIsRebuiltFromItsOtherCopy"},
 	},
 	{
 		"dictionaries: overlook those that no index locates",

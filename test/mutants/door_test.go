@@ -129,7 +129,7 @@ var doorMutants = []mutant{
 	},
 	{
 		"door: compact into the room that is promised",
-		[]edit{{"raft/replica/room.go", "usable - min(usable/4, folder.LeastRoomBytes) - h.owed(p)", "usable"}},
+		[]edit{{"raft/replica/room.go", "usable - min(usable/4, folder.LeastRoomBytes) - h.owed(p)", "usable + 0*folder.LeastRoomBytes"}},
 		catcher{"test/stories/budgets", "TestACompactionLeavesTheRoomThatACheckpointNeeds"},
 	},
 	{
@@ -230,7 +230,7 @@ var doorMutants = []mutant{
 	{
 		"door: confirm a creation that this region lacks",
 		[]edit{{"frontdoor/router/write.go", "case epoch != 0:", "case epoch != 0 || cached:"}},
-		catcher{"test/stories/requests", "TestACreationIsNotConfirmedByARegionThatLacksIt"},
+		catcher{"test/stories/requests", "TestBeforeTheUpgradeACreationIsNotConfirmedByARegionThatLacksIt"},
 	},
 	{
 		"door: deny a tenant on a replica's own word",
@@ -250,7 +250,7 @@ var doorMutants = []mutant{
 	{
 		"door: change a quota behind an epoch bump that the other region lacks",
 		[]edit{{"shard/apply/settings_lost.go", "a.Outbox.BumpedOffset > a.UndoFloor && !a.ForkOpen()", "a == nil"}},
-		catcher{"test/stories/ledger", "TestALostQuotaReplacesOneThatWasCutOffAfterAnEpochBump"},
+		catcher{"test/stories/ledger", "TestBeforeTheUpgradeALostQuotaReplacesOneThatWasCutOffAfterAnEpochBump"},
 	},
 	{
 		"door: take the retry of a stranded quota for a later change",

@@ -10,7 +10,7 @@ var forkMutants = []mutant{
 	{
 		"forks: see none where only one region has written",
 		[]edit{{"shard/ownership/fork.go", " || b.Outbox.Common(a.Inbox) < b.Delivered", ""}},
-		catcher{"test/stories/olddisks", "TestTheDisksOfARehearsalAfterASilentRegionDiedUndoNoWriteOfTheOther"},
+		catcher{"internal/core/shard/ownership", "TestATakeoverThatLacksWhatBothRegionsHadNeedsAWord"},
 	},
 	{
 		"forks: give way to an earlier recovery",

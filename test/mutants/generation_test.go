@@ -93,7 +93,7 @@ var generationMutants = []mutant{
 	{
 		"generation: recover on an order with no date",
 		[]edit{{"region/failover/takeover.go", "r.GetUnixMs() == 0", "false"}},
-		catcher{"test/stories/olddisks", "TestOnlyAnOrderThatNeedsADateIsRefusedWithoutOne"},
+		catcher{"test/stories/olddisks", "TestAnOrderForAShardThatHasForgottenIsRefusedWithoutADate"},
 	},
 }
 

@@ -75,7 +75,7 @@ var grantMutants = []mutant{
 	{
 		"grants: use a word from while another history could still write",
 		[]edit{{"region/lease/histories.go", "next.Displaces = true", ""}},
-		catcher{"test/stories/copies", "TestAWordDoesNotCoverAHistoryThatWasNotYetThePresentOne"},
+		catcher{"internal/core/region/lease", "TestAHistoryDisplacesOnlyOneThatTheSameDirectoryTook"},
 	},
 	{
 		"grants: go on beside the other region on the standing word",

@@ -7,7 +7,7 @@ var passedOver = healthStory("TestOneSickNodeIsPassedOverWithinTenSecondsAndName
 // healthMutants each let a node of no use keep its work, or take work from one that is well.
 var healthMutants = []mutant{
 	oneEdit("health: call clients to a sick node",
-		"frontdoor/router/behind.go", " && !sick", "", passedOver),
+		"frontdoor/router/behind.go", " && !sick", " && (!sick || true)", passedOver),
 	oneEdit("health: let a sick node lead the directory",
 		"raft/replica/handover.go", "verdict.Sick || ", "", passedOver),
 	oneEdit("health: have reads wait for a sick node",

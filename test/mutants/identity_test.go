@@ -145,7 +145,7 @@ var identityMutants = []mutant{
 	{
 		"identity: trust a witness that has just restarted",
 		[]edit{{"region/lease/confirmation.go", "return !leasesOver ||", "return !leasesOver && false ||"}},
-		catcher{"test/stories/copies", "TestASecondClusterWaitsOutTheLeasesOfAWitnessThatHasRestarted"},
+		catcher{"internal/core/region/lease", "TestARestartedDirectoryWaitsOutTheLeasesOfAWitnessThatHasJustStarted"},
 	},
 	{
 		"identity: let a new cluster trust a witness that restarted while it waited",

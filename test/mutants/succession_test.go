@@ -92,7 +92,7 @@ var successionMutants = []mutant{
 	{
 		"succession: hear a duplicate just after a start",
 		[]edit{{"raft/replica/peers/disks.go", ", address: d.Address}", "}"}},
-		catcher{"test/stories/copies", "TestEveryNodeRestartsBesideIgnoredCopies"},
+		catcher{"internal/core/raft/replica/peers", "TestANodeRemembersEachPeersDiskAndWhereItWasHeard"},
 	},
 	{
 		"succession: hear a duplicate before it can have been told",

@@ -39,7 +39,7 @@ var surroundingMutants = []mutant{
 	},
 	{
 		"wait at a node that answers only pings",
-		[]edit{{"../../client/health.go", "if n.stalls(k, ticks) {", "if false {"}},
+		[]edit{{"../../client/health.go", "if n.stalls(k, ticks) {", "if false && n.stalls(k, ticks) {"}},
 		catcher{"client", "TestAWriteGoesAroundNodesThatAnswerOnlyPings"},
 	},
 }

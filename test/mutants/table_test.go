@@ -128,7 +128,8 @@ var mutants = []mutant{
 		"take a full disk for a damaged one",
 		[]edit{
 			{"raft/replica/checkpoint.go", "if !vfs.NoRoom(err) {", "if !vfs.NoRoom(nil) {"},
-			{"raft/replica/hold.go", "errors.Is(err, engine.ErrDamaged) }", `errors.Is(err, engine.ErrDamaged) || explain(err, "") != err }`},
+			{"raft/replica/hold.go", "errors.Is(err, engine.ErrDamaged) }", `errors.Is(err, engine.ErrDamaged) || vfs.NoRoom(err) }`},
+			{"raft/replica/hold.go", `storage/engine"`, `storage/engine"; "tidewell.dev/homeport/internal/vfs"`},
 		},
 		catcher{"internal/core/raft/replica", "TestAFullDiskLosesNothing"},
 	},
@@ -291,7 +292,7 @@ var mutants = []mutant{
 	{
 		"list only one of a re-seed's two losses",
 		[]edit{{"shard/apply/reseed_staging.go", "	rc.losses.noteSurvivorsLoss(c, survivor.ShardState.Outbox)\n", ""}},
-		catcher{"test/stories/olddisks", "TestAReseedListsTheLossesOfBothLogs"},
+		catcher{"internal/core/shard", "TestAReseedListsWhatItsSurvivorHasForgotten"},
 	},
 	{
 		"give up the only copy of some writes for an epoch bump",
@@ -655,7 +656,7 @@ var mutants = []mutant{
 	{
 		"let a takeover stand in for an epoch bump with no margin",
 		[]edit{{"shard/apply/takeover.go", "mayLackMoves || a.NeedsEpochBump", "mayLackMoves"}},
-		catcher{"test/stories/takeovers", "TestAShardThatLostItsTakeoverAndGetsNoEpochBumpGoesOnInANewTerm"},
+		catcher{"internal/core/shard", "TestATakeoverThatStandsInForAnEpochBumpAddsAMarginForEachTerm"},
 	},
 	{
 		"excuse a shard by an epoch bump that it had already",
@@ -770,7 +771,7 @@ var mutants = []mutant{
 	{
 		"leave no more terms out for having been down",
 		[]edit{{"region/lease/takeover.go", "cmp.Or(untilDate, skippedIfAbsent)", "cmp.Or(untilDate, 1)"}},
-		catcher{"internal/core/region/lease", "TestOfTwoTrueRivalsTheLaterWins"},
+		catcher{"internal/core/region/lease", "TestAnAbsentRegionLeavesOutManyTermsIfTheDateLeavesOutNone"},
 	},
 	{
 		"forget at a restart that the shards are in a later term",
@@ -795,7 +796,7 @@ var mutants = []mutant{
 	{
 		"create a tenant as if no takeover had left out terms",
 		[]edit{{"shard/apply/takeover_margins.go", "termsBetween(last, ownership.Term(t.Term))\n\t\tforgotten += t.ForgottenEpochs", "termsBetween(last, last)"}},
-		catcher{"test/stories/takeovers", "TestTheLaterRivalCreatesATenantAboveTheEarliersOfThatName"},
+		catcher{"internal/core/shard", "TestACreationBeginsAboveTheTermsThatATakeoverLeftOut"},
 	},
 	{
 		"take over again without a lease",
@@ -815,7 +816,7 @@ var mutants = []mutant{
 	{
 		"take over below an epoch bump that the other region may be using",
 		[]edit{{"region/lease/takeover.go", "EpochBumps:          k.takeoverEpochBumps(now),", "EpochBumps:     c.GetFailoverTerm().GetEpochBumps(),"}},
-		catcher{"test/stories/olddisks", "TestATakeoverIncludesAnEpochBumpThatItsRegionHadOnlyReserved"},
+		catcher{"internal/core/region/lease", "TestAPresentRegionTakesOverWithTheEpochBumpsThatAreAgreed"},
 	},
 	{
 		"take over with an epoch bump that the other region may not have recorded",
@@ -825,12 +826,12 @@ var mutants = []mutant{
 	{
 		"leave a shared epoch bump out of the later rival's takeover",
 		[]edit{{"region/lease/epoch_bump.go", "GetReservation().GetShared()", "GetReservation().GetAgreed()"}},
-		catcher{"test/stories/olddisks", "TestTheLaterRivalHasHigherEpochsThoughAVouchCutsAnAgreementShort"},
+		catcher{"internal/core/region/lease", "TestAnAbsentRegionTakesOverWithTheEpochBumpsThatAreShared"},
 	},
 	{
 		"put an epoch bump that is only shared in the earlier rival's takeover",
 		[]edit{{"region/lease/epoch_bump.go", "GetReservation().GetAgreed()", "GetReservation().GetShared()"}},
-		catcher{"test/stories/olddisks", "TestTheLaterRivalHasHigherEpochsThoughAVouchCutsAnAgreementShort"},
+		catcher{"internal/core/region/lease", "TestAPresentRegionTakesOverWithTheEpochBumpsThatAreAgreed"},
 	},
 	{
 		"trust a vouch to rule out a forgotten takeover",
@@ -945,7 +946,7 @@ var mutants = []mutant{
 	{
 		"raise a tenant twice for one epoch bump",
 		[]edit{{"shard/keyspace/epochs.go", " + r.Epoch - r.FirstEpoch - r.ImportedEpochs", ""}},
-		catcher{"test/stories/olddisks", "TestTheLaterOfTwoRivalsHasHigherEpochsThoughARaiseIsOnItsWay"},
+		catcher{"internal/core/shard", "TestARaiseAddsNothingToATenantThatAllowsForItsEpochBumps"},
 	},
 	{
 		"take a restored tenant's first epoch for a raise",
@@ -990,7 +991,7 @@ var mutants = []mutant{
 	{
 		"let a forgotten takeover win because its term was used again",
 		[]edit{{"shard/ownership/reconcile.go", "!b.rejoined(a)", "b.Term != a.Term"}},
-		catcher{"test/stories/olddisks", "TestAForgottenTakeoverGivesWayThoughItsTermWasUsedAgain"},
+		catcher{"internal/core/shard/ownership", "TestARestartedSurvivorGivesWayOnlyToAPeerShardThatWentOnWithoutItsTakeover"},
 	},
 	{
 		"let a restarted survivor give way to a shard that has rejoined it",
@@ -1054,7 +1055,7 @@ var mutants = []mutant{
 	{
 		"expire keys while a region is deposed",
 		[]edit{{"shard/apply/retention.go", "c.holdGenerations(); ", ""}},
-		catcher{"internal/core/shard", "TestRandomStoriesOfKeysThatExpireAgreeWithTheModelOfTheLedger"},
+		catcher{"internal/core/shard", "TestAKeyThatIsKeptForTheLedgerInACutStillExpires"},
 	},
 	{
 		"serve a token that has not arrived",
@@ -1278,7 +1279,7 @@ var mutants = []mutant{
 	{
 		"erase a rival history of an earlier recovery generation and report no loss",
 		[]edit{{"raft/replica/recovery_generation.go", "hs.noteFork(r)", ""}},
-		catcher{"internal/core/raft/replica", "TestARivalHistoryThatAVouchLeftOutIsReported"},
+		catcher{"internal/core/raft/replica", "TestALeftOutReplicaOfAnotherHistoryGivesWayAsARival"},
 	},
 	{
 		"put two histories in one term",
@@ -1502,7 +1503,7 @@ var mutants = []mutant{
 	{
 		"count an abandoned log as delivered",
 		[]edit{{"shard/apply/retention.go", "proto.Uint64(KnownDelivered(state))", "proto.Uint64(a.Outbox.End)"}},
-		catcher{"test/stories/mirroring", "TestAnAbandonedLogDoesNotCountAsDelivered"},
+		catcher{"internal/core/shard", "TestALogThatIsAbandonedForAReseedIsNotTakenForDelivered"},
 	},
 	{
 		"use a feature level before every member has recorded it",

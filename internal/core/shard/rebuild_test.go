@@ -55,6 +55,21 @@ func TestADictionaryIsRebuiltFromTheLog(t *testing.T) {
 	}
 }
 
+func TestADictionaryIsRebuiltFromItsOtherCopy(t *testing.T) {
+	dictionary := compression.New(1, [][]byte{[]byte("a sound dictionary, a sound dictionary")}).Bytes()
+	for damaged := range 2 {
+		l := startLone(t, pb.East, loneMemoryBytes)
+		keys := l.keys.DictionaryKeys("acme", compression.IDOf(dictionary))
+		b := l.Group.Store().Batch()
+		b.Set(keys[1-damaged], dictionary)
+		b.Commit()
+		damage := &engine.Damage{Key: keys[damaged], Checksum: engine.ChecksumOf(dictionary), Remains: make([]byte, len(dictionary))}
+		if got := rebuild.FromProposals(0, l.Group.Store(), []*engine.Damage{damage}, slices.Values([][]byte{}))[0]; !bytes.Equal(got, dictionary) {
+			t.Fatalf("copy %d was rebuilt as %q", damaged, got)
+		}
+	}
+}
+
 // The log has only a later version of the tiny document, which is as few bits away as the damaged ones are from theirs.
 func TestAnotherVersionOfATinyDocumentDoesNotSpoilARebuild(t *testing.T) {
 	l, long := startLone(t, pb.East, loneMemoryBytes), []byte("sound"+strings.Repeat(".", 100))

@@ -248,3 +248,38 @@ func TestTheRunsOfAKeptBankDoNotPassForUnsentWrites(t *testing.T) {
 		}
 	}
 }
+
+// West loses its disks after the re-seed has begun, and takes over again. Only East's old inbox tells of its entry.
+func TestAReseedListsWhatItsSurvivorHasForgotten(t *testing.T) {
+	east, former := peerShards(t)
+	east.moveAcme(pb.West)
+	east.deliverAll(former)
+	former.write("lost")
+	former.write("lost too")
+	former.deliverAll(east)
+	east.age(east.ShardState().Outbox.End)
+	former.takeOver()
+	east.beginSalvage(former)
+	west := startLone(t, pb.West, loneMemoryBytes)
+	west.takeOver()
+	east.stage(west.pieces())
+	var logs []string
+	for _, record := range east.State().Losses {
+		if record.Loss.Cause == "reseed" {
+			logs = append(logs, record.Loss.Window.Log)
+		}
+	}
+	if !slices.Contains(logs, "west.0") {
+		t.Fatalf("it lists losses of %q", logs)
+	}
+}
+
+func TestALogThatIsAbandonedForAReseedIsNotTakenForDelivered(t *testing.T) {
+	_, west := peerShards(t)
+	west.takeOver()
+	west.write("unsent")
+	west.do(west.Tick(&shardpb.Tick{Term: west.ShardState().Term, ElapsedMs: 1000, OwedBytes: 2, BudgetBytes: 1}))
+	if a := west.ShardState(); a.UndoFloor != a.Outbox.End || west.KnownDelivered() != 0 {
+		t.Fatalf("of %d entries it has abandoned %d, and takes %d for delivered", a.Outbox.End, a.UndoFloor, west.KnownDelivered())
+	}
+}

@@ -87,13 +87,15 @@ func (c *twinShard) demandHandOver() {
 func TestANewHistoryWaitsOutItsPredecessorsGrant(t *testing.T) {
 	for _, leaderDies := range []bool{false, true} {
 		t.Run(fmt.Sprint("the directory's leader dies meanwhile: ", leaderDies), func(t *testing.T) {
-			c := newTwinShard(t)
-			c.rebootCopies()
-			c.copiesReach = c.others()
-			if leaderDies {
-				c.After(700*time.Millisecond, c.DirectoryLeader().Kill)
-			}
-			c.demandHandOver()
+			WithSeeds(t, 3, func(t *testing.T) {
+				c := newTwinShard(t)
+				c.rebootCopies()
+				c.copiesReach = c.others()
+				if leaderDies {
+					c.After(700*time.Millisecond, c.DirectoryLeader().Kill)
+				}
+				c.demandHandOver()
+			})
 		})
 	}
 }

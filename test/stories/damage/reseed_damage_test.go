@@ -103,6 +103,9 @@ func TestAReseedWaitsForTheOnlyNodeThatMayHaveARecord(t *testing.T) {
 	writeOffInWest(c)
 	c.Heal()
 	c.Run(90 * time.Second)
+	for s := range c.Nodes[East][0].Core.Replicas {
+		Equal(c, "that the re-seed still waits", s.ShardState().AwaitsSeed(), true)
+	}
 	c.StartNode(East, holder, holder.Disk)
 	c.AwaitRecordInBothRegions("a")
 }

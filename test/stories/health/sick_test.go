@@ -236,11 +236,11 @@ func TestReplicasLeaveANodeThatStaysSick(t *testing.T) {
 func TestASlowLeaderGivesWayBeforeTheUpgradeAndIsNamedAfterIt(t *testing.T) {
 	c := NewCluster(t, WithOneLog, BeforeUpgrade)
 	c.Create("acme", East)
-	c.RollNodes()
-	c.Run(10 * time.Second)
 	c.Sent = func(_ machine.Sender, _ machine.Peer, topic machine.Topic, _ []byte) {
 		Equal(c, "that it knocks where the last release has no lane", topic == machine.TopicKnock, false)
 	}
+	c.RollNodes()
+	c.Run(10 * time.Second)
 	sick, _ := c.LeaderOf(East, "acme")
 	sick.Machine.Slowness = time.Second // Until the upgrade is finished, only a disk that keeps hanging is noticed.
 	shop(c, 20*time.Second, asAClient(c))

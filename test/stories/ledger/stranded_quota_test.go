@@ -263,6 +263,11 @@ func TestALostQuotaReplacesOneThatWasCutOffAfterAnEpochBump(t *testing.T) {
 	c.WantQuota("acme", 2<<30)
 }
 
+func TestBeforeTheUpgradeALostQuotaReplacesOneThatWasCutOffAfterAnEpochBump(t *testing.T) {
+	StartBeforeUpgrade(t)
+	TestALostQuotaReplacesOneThatWasCutOffAfterAnEpochBump(t)
+}
+
 func TestSettingsWaitForAnEpochBumpOnlyUntilTheHealOrATakeover(t *testing.T) {
 	StartBeforeUpgrade(t)
 	for name, end := range map[string]func(*Cluster){

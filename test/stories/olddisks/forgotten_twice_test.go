@@ -119,6 +119,21 @@ func TestOnlyAnOrderThatNeedsADateIsRefusedWithoutOne(t *testing.T) {
 	}
 }
 
+// The directory has run on, and only the shard knows that the order is a recovery.
+func TestAnOrderForAShardThatHasForgottenIsRefusedWithoutADate(t *testing.T) {
+	c := NewShardApart(t, TwoSites)
+	c.Kill(East)
+	c.Run(3 * time.Second)
+	c.Must(West, ConfirmDown(East))
+	c.AwaitOwner(c.TenantName, West)
+	c.Run(10 * time.Second)
+	losePower := c.CopyDisks(West)
+	losePower()
+	c.Run(10 * time.Second)
+	c.Undated = true
+	c.Expect(pb.Code_CODE_INVALID, West, ConfirmDown(East))
+}
+
 // East's disks are older than an epoch bump, and West is dead. The operator is told for as long as epochs may be lower, and afterwards.
 func TestATakeoverFromBeforeAnEpochBumpSaysThatEpochsMayHaveFallen(t *testing.T) {
 	c := TwoSitesWithATenantEach(t)

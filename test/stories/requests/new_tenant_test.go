@@ -39,6 +39,11 @@ func TestACreationIsNotConfirmedByARegionThatLacksIt(t *testing.T) {
 	c.Must(East, Creation("shop", West))
 }
 
+func TestBeforeTheUpgradeACreationIsNotConfirmedByARegionThatLacksIt(t *testing.T) {
+	StartBeforeUpgrade(t)
+	TestACreationIsNotConfirmedByARegionThatLacksIt(t)
+}
+
 func TestAReplicaThatLagsDoesNotDenyATenant(t *testing.T) {
 	c := NewCluster(t, WithOneLog)
 	c.Create("acme", East)

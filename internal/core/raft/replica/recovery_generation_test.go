@@ -144,6 +144,21 @@ func TestALeftOutReplicaStaysOutWhileTheHeirsAreAtWork(t *testing.T) {
 	c.settle()
 }
 
+// The heirs' lineage lacks a's last Restart, so a may have acknowledged writes that they never had.
+func TestALeftOutReplicaOfAnotherHistoryGivesWayAsARival(t *testing.T) {
+	c, a, b, _ := armed(t, 0)
+	c.write(1)
+	g := a.lists[0].group
+	g.verifier.reports[b.name] = &replicapb.Report{
+		RecoveryGeneration: &replicapb.RecoveryGeneration{Number: g.historian.recoveryGeneration() + 1},
+		Lineage:            []uint64{g.History() + 1},
+	}
+	g.historian.judgeLeftOut()
+	if !g.eraser.erasing || !g.eraser.rival {
+		t.Fatalf("that it gives way is %v, and that it does so as a rival %v", g.eraser.erasing, g.eraser.rival)
+	}
+}
+
 // The leader may have committed the Restart, and more, before it died. The other heir cannot tell.
 func TestALeftOutReplicaGivesWayToTheLastHeirOfANewHistory(t *testing.T) {
 	c, a, leader, heir := vouchFalsely(t)

@@ -31,6 +31,16 @@ func TestOnlyANewHistoryReplacesOneThatTheDirectoryTook(t *testing.T) {
 	}
 }
 
+// A word that was given before then may have been about the predecessor, so the shard must be told.
+func TestAHistoryDisplacesOnlyOneThatTheSameDirectoryTook(t *testing.T) {
+	const predecessor, history, directory, later = 11, 13, 1, 3
+	for admitter, want := range map[uint64]bool{directory: true, later: false} {
+		if got := admit(admit(nil, predecessor, directory), history, admitter).Displaces; got != want {
+			t.Errorf("directory %d admits it, and that it displaces another is %v", admitter, got)
+		}
+	}
+}
+
 // The other node may belong to a directory that has replaced this one.
 func TestABorrowedLeaseGoesIntoNoGrant(t *testing.T) {
 	s := share{region: pb.East}

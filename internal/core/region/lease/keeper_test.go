@@ -60,6 +60,42 @@ func TestAnAbsentRegionTakesOverWithTheEpochBumpsThatAreShared(t *testing.T) {
 	}
 }
 
+func TestAPresentRegionTakesOverWithTheEpochBumpsThatAreAgreed(t *testing.T) {
+	k, now := loneKeeper()
+	k.share.extendUptime(now, time.Second)
+	k.leaseRecord.Reservation = &leasepb.Reservation{Proposed: 3, Shared: 2, Agreed: 1}
+	decided := k.leaseRecord.CloneVT()
+	k.decide(now, decided)
+	if got := decided.FailoverTerm.EpochBumps; got != 1 {
+		t.Fatalf("it takes over with %d epoch bumps, want 1", got)
+	}
+}
+
+// An earlier recovery has raised the term to this date already, so the date cannot pass a rival's.
+func TestAnAbsentRegionLeavesOutManyTermsIfTheDateLeavesOutNone(t *testing.T) {
+	k, now := loneKeeper()
+	k.order = &order{word: RegionDown, date: time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC)}
+	record := k.leaseRecord.CloneVT()
+	k.supposeDeposed(now, record)
+	dated := record.FailoverTerm.Term
+	k.supposeDeposed(now, record)
+	if got := record.FailoverTerm.Term - dated; got != skippedIfAbsent {
+		t.Fatalf("it leaves out %d terms, want %d", got, skippedIfAbsent)
+	}
+}
+
+func TestARestartedDirectoryWaitsOutTheLeasesOfAWitnessThatHasJustStarted(t *testing.T) {
+	for upFor, want := range map[time.Duration]bool{Longest.WaitOut() - 1: true, Longest.WaitOut(): false} {
+		k, now := loneKeeper()
+		k.incarnation++
+		k.leaseRecord.Settings = &leasepb.Settings{Witness: "witness"}
+		k.witness, k.witnessSince = &leasepb.WitnessAnswer{}, now.Add(-upFor)
+		if waits := k.witnessMayServeAnother(now); waits != want {
+			t.Errorf("the witness has been up for %v, and that it waits is %v", upFor, waits)
+		}
+	}
+}
+
 func TestALeaseThatRestsOnAVouchRulesOutNoTakeover(t *testing.T) {
 	for _, vouched := range []bool{false, true} {
 		k, now := loneKeeper()
