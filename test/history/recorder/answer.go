@@ -25,7 +25,7 @@ var codesByStatus = map[int][]string{
 }
 
 // answerOf translates an HTTP answer. An error means that the contract does not allow it.
-func answerOf(r *route, answer *http.Response, body []byte) (*pb.Response, error) {
+func answerOf(r *route, writes bool, answer *http.Response, body []byte) (*pb.Response, error) {
 	response := &pb.Response{Unconfirmed: answer.Header.Get("Homeport-Unconfirmed") == "true"}
 	response.AnsweredBy, _ = pb.ParseRegion(answer.Header.Get("Homeport-Answered-By"))
 	etag, token := unquote(answer.Header.Get("ETag")), answer.Header.Get("Homeport-Token")
@@ -33,7 +33,7 @@ func answerOf(r *route, answer *http.Response, body []byte) (*pb.Response, error
 	epoch, _ := strconv.ParseUint(answer.Header.Get("Homeport-Epoch"), 10, 64)
 	switch {
 	case answer.StatusCode >= http.StatusMultipleChoices:
-		refusal, err := refusalOf(r, answer.StatusCode, body)
+		refusal, err := refusalOf(writes, answer.StatusCode, body)
 		refusal.Token, refusal.Seq = token, seq
 		response.Body = &pb.Response_Error{Error: refusal}
 		return response, err
@@ -56,7 +56,7 @@ func answerOf(r *route, answer *http.Response, body []byte) (*pb.Response, error
 	return response, nil
 }
 
-func refusalOf(r *route, status int, body []byte) (*pb.Error, error) {
+func refusalOf(writes bool, status int, body []byte) (*pb.Error, error) {
 	var problem struct {
 		Code, Detail, Outcome, Owner string
 		Epoch                        uint64
@@ -64,7 +64,6 @@ func refusalOf(r *route, status int, body []byte) (*pb.Error, error) {
 		Failed                       []*pb.FailedOp
 	}
 	err := json.Unmarshal(body, &problem)
-	writes := r.method == http.MethodPut || r.answer == "commit" || r.answer == "resolved"
 	refusal := &pb.Error{
 		Code:   pb.Code(pb.Code_value["CODE_"+strings.ToUpper(problem.Code)]),
 		Detail: problem.Detail, Epoch: problem.Epoch, Provisional: problem.Provisional,

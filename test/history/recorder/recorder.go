@@ -174,7 +174,7 @@ func (r *Recorder) send(region pb.Region, node clusterfile.Node, request *pb.Req
 	if dial := (*net.OpError)(nil); errors.As(err, &dial) && dial.Op == "dial" {
 		call.Response = pb.Errorf(pb.Code_CODE_UNAVAILABLE, notSent).Response()
 	} else if err == nil {
-		call.Response, surprise = answerOf(route, answer, body)
+		call.Response, surprise = answerOf(route, request.Writes(), answer, body)
 		r.seeAlarms(call)
 	}
 
