@@ -46,6 +46,10 @@ func (s *stream) entriesDuePerSecond(now machine.Instant) float64 {
 	if s.shard.ShardState().ForkOpen() {
 		within = rejoinWithin
 	}
-	left := max(within-s.lagProbes.draining(now), leastTimeLeft)
-	return float64(s.missing()) / left.Seconds()
+	return evenPace(s.missing(), within-s.lagProbes.draining(now))
+}
+
+// evenPace is in entries a second.
+func evenPace(entries uint64, timeLeft time.Duration) float64 {
+	return float64(entries) / max(timeLeft, leastTimeLeft).Seconds()
 }
