@@ -111,7 +111,8 @@ func Start(m machine.Machine, c Config) (*Core, error) {
 	var host *replica.Host
 	control := admission.New(m, func() admission.Conditions {
 		return admission.Conditions{
-			Strained: host.Pressure().Strained, Cut: !l.Standing().LinkUp, Applying: host.Applying(), SpareCores: host.SpareCores(),
+			Strained: host.Pressure().Strained, Cut: !l.Standing().LinkUp, Applying: host.Applying(),
+			SpareCores: host.SpareCores(), OwnSpareCores: m.Spare(),
 		}
 	})
 	link := mirror.New(m, d, l, control, mirror.Config{

@@ -11,7 +11,7 @@
 //   - What can wait: catch-up, re-seeds, undo and moves.
 //
 // The second, the third and the last use spare capacity. The second and the third each have a pace, which follows
-// the latency of the first (latency_target.go). The last follows the cores that are to spare (share.go).
+// the latency of the first (latency_target.go). The last follows the cores that are to spare (share.go, backlog.go).
 // A tenant whose writes outrun their delivery to the other region waits in whichever turn queue it is (undelivered.go).
 //
 // Invariants:
@@ -58,19 +58,20 @@ type Control struct {
 	writes        writes
 	latencyTarget latencyTarget
 	outboxes      outboxes
+	backlog       Backlog
 
-	window     Cost
-	speed      float64       // of applying, in cost a second
-	applying   time.Duration // as of the last review
-	spareCores float64       // the same
-	restraint  float64       // divides the bounds of what can wait (share.go)
-	neededPace float64       // see SetNeededPace
-	capacity   float64       // the highest recent throughput, a second
-	finished   Cost          // since the last review
-	contended  bool          // since then, something found a window full or a pace spent
-	strained   bool
-	reviewed   machine.Instant
-	wrote      machine.Instant // when a client's write last asked to be admitted
+	window        Cost
+	speed         float64       // of applying, in cost a second
+	applying      time.Duration // as of the last review
+	spareCores    float64       // the same
+	ownSpareCores float64       // the same
+	restraint     float64       // divides the bounds of what can wait (share.go)
+	capacity      float64       // the highest recent throughput, a second
+	finished      Cost          // since the last review
+	contended     bool          // since then, something found a window full or a pace spent
+	strained      bool
+	reviewed      machine.Instant
+	wrote         machine.Instant // when a client's write last asked to be admitted
 }
 
 // Conditions is what admission must be told of its node.
@@ -81,6 +82,8 @@ type Conditions struct {
 	Applying time.Duration
 	// SpareCores is how many the fullest node of the cell has lately left idle. It is negative while reads queue at one.
 	SpareCores float64
+	// OwnSpareCores is how many this node has.
+	OwnSpareCores float64
 }
 
 // New returns a node's admission.
@@ -110,6 +113,7 @@ func (c *Control) finish(cost Cost) {
 	conditions := c.conditions()
 	c.speed, c.applying = float64(c.finished)/max(conditions.Applying-c.applying, time.Microsecond).Seconds(), conditions.Applying
 	c.finished, c.reviewed, c.spareCores = 0, now, conditions.SpareCores
+	c.ownSpareCores = conditions.OwnSpareCores
 	c.reviewRestraint(conditions.SpareCores < 0 || c.writes.backlog.Stands(now), elapsed)
 
 	factor := c.latencyTarget.review(!c.contended && c.Spare.line.Empty() && c.writes.excess.line.Empty() && c.writes.bulk.line.Empty(), conditions.Cut)

@@ -576,29 +576,6 @@ func TestANodeWithNoClientsUsesItsIdleCoresHoweverLongARoundTakes(t *testing.T) 
 	}
 }
 
-func TestALateBacklogHurriesOnlyWhileSomeCoreIsIdle(t *testing.T) {
-	for name, test := range map[string]struct {
-		needed, otherCores float64
-		readsQueue         bool
-		want               int
-	}{
-		"in time":     {needed: 5000, otherCores: 1.6, want: assuredSparePace},
-		"late":        {needed: 35_000, otherCores: 1.4, want: 35_000},
-		"hopeless":    {needed: 1e9, otherCores: 1.2, want: mostHurriedPace},
-		"full":        {needed: 1e9, otherCores: 2, want: assuredSparePace},
-		"reads queue": {needed: 1e9, readsQueue: true, want: assuredSparePace / hardestRestraint},
-	} {
-		n := newNode()
-		n.perUnit, n.otherCores, n.readsQueue = 4*time.Microsecond, test.otherCores, test.readsQueue
-		n.offer("t", 1000, 2000, 1)
-		n.SetNeededPace(test.needed)
-		drain := n.drain()
-		if n.settle(drain); drain.served() < test.want*9/10 || drain.served() > test.want*11/10 {
-			t.Errorf("%s: it drained %d a second", name, drain.served())
-		}
-	}
-}
-
 func TestACredentialGainsNothingBySpreadingBulkCommitsOverTenants(t *testing.T) {
 	n := newNode()
 	hog, neighbour := n.offer("hog", 3000, 2000, 1000), n.offer("shop", 5, 5, 100)

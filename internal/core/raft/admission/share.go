@@ -32,9 +32,6 @@ const (
 	mostApplying = 0.5
 	// assuredSparePace is in cost a second. It is what a full cell gets, unless its clients queue.
 	assuredSparePace = 20_000
-	// A backlog that would miss its deadline may raise that to mostHurriedPace. It takes the unusableCores for that,
-	// so writes wait longer, and it gives the rise up as the last of those go.
-	mostHurriedPace = 50_000
 	// To send an entry costs less than a third of what it does to receive one.
 	sendsPerApplying = 3
 	// The share is at least what the node applies in shareTime. The least is one batch of the link.
@@ -93,15 +90,7 @@ func (c *Control) spareSpeed() float64 {
 
 // sparePace is in cost a second.
 func (c *Control) sparePace() float64 {
-	return max(assuredSparePace+c.spareSpeed()*c.spareThreads(), c.hurriedPace()) / c.restraint
-}
-
-// SetNeededPace tells the cost a second at which the node's backlogs would meet their deadlines.
-func (c *Control) SetNeededPace(pace float64) { c.neededPace = pace }
-
-func (c *Control) hurriedPace() float64 {
-	idle := min(max(0, c.spareCores/unusableCores), 1)
-	return min(c.neededPace, assuredSparePace+idle*(mostHurriedPace-assuredSparePace))
+	return c.paceWithBacklog(assuredSparePace+c.spareSpeed()*c.spareThreads()) / c.restraint
 }
 
 // SendingPace is how much of a backlog the node may read and send in a second, beyond what its clients write. A region

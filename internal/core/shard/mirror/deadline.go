@@ -7,11 +7,11 @@ import (
 	"tidewell.dev/homeport/internal/machine"
 )
 
-// Cells have unequal backlogs. At one pace for all, the cell with the busiest tenant would take twice as long as the others,
-// and until it is done a takeover strands more, or no failback can begin. So each backlog has a deadline, and a node tells
-// its admission the even pace that would meet them all. A short backlog needs less than is assured anyway.
+// Cells have unequal backlogs, and a drain rests while its leader is busy (admission/backlog.go). But until the last cell is done,
+// a takeover strands more, or no failback can begin. So each backlog has a deadline, and a node tells its admission the even
+// pace that would meet them all.
 const (
-	drainWithin = 130 * time.Second
+	drainWithin = 280 * time.Second
 	// rejoinWithin is for stranded writes. It is shorter, since the deposed region cannot take over until they are filed.
 	rejoinWithin = 45 * time.Second
 	// leastTimeLeft is what a backlog has from just before its deadline on.
@@ -29,24 +29,20 @@ func (e *entryCost) add(cost admission.Cost, entries int) {
 
 func (e *entryCost) mean() float64 { return max(1, e.cost/max(1, e.entries)) }
 
-// tellNeededPace runs at every heartbeat.
-func (mr *Mirror) tellNeededPace(streams []*stream, now machine.Instant) {
-	var entries float64
+// tellBacklog runs at every heartbeat.
+func (mr *Mirror) tellBacklog(streams []*stream, now machine.Instant) {
+	var backlog admission.Backlog
 	for _, s := range streams {
-		entries += s.entriesDuePerSecond(now)
+		if s.lagProbes.drainBegan == 0 {
+			continue
+		}
+		within := drainWithin
+		if s.shard.ShardState().ForkOpen() {
+			within, backlog.Stranded = rejoinWithin, true
+		}
+		backlog.NeededPace += mr.entryCost.mean() * evenPace(s.missing(), within-s.lagProbes.draining(now))
 	}
-	mr.admission.SetNeededPace(entries * mr.entryCost.mean())
-}
-
-func (s *stream) entriesDuePerSecond(now machine.Instant) float64 {
-	if s.lagProbes.drainBegan == 0 {
-		return 0
-	}
-	within := drainWithin
-	if s.shard.ShardState().ForkOpen() {
-		within = rejoinWithin
-	}
-	return evenPace(s.missing(), within-s.lagProbes.draining(now))
+	mr.admission.SetBacklog(backlog)
 }
 
 // evenPace is in entries a second.

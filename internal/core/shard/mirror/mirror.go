@@ -244,7 +244,7 @@ func (mr *Mirror) heartbeat() {
 	mr.tellLag(streams)
 	now := mr.m.Now()
 	mr.followCatchUp(due, now)
-	mr.tellNeededPace(streams, now)
+	mr.tellBacklog(streams, now)
 	mr.watchOutrun(due, streams, now)
 	for _, k := range due {
 		k.reviewRest(mr, now)
