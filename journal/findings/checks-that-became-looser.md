@@ -50,3 +50,4 @@ No second reader has seen these yet. Each seed is in [seeds that still fail](see
 | `missesAnotherMachine` | The operator speaks for a region whose rebooted node was cut from one other | The standing word is set. The same was allowed for its peer region |
 | `unheardUntil` | The operator speaks after a word for the disks | A machine had returned under 200 ms before that word |
 | `byLaterRival` | A write is filed under the term of a takeover that preceded its answer | Its region had since taken over itself, and gave way only after that answer, to a shard that had abandoned its log. The same was allowed after old disks |
+| `refillEmptied` | A closed item says `before_omitted` | An earlier item of its tenant is emptied, and an earlier listing had the right `before` |

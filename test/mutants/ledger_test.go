@@ -14,6 +14,11 @@ c.Set(c.FiledDeletes(e.Tenant, fmt.Sprint(e.Epoch, e.Seq)), nil)`}
 // ledgerMutants are in what a damaged or returning disk gives the ledger, and in the shard's tables and kinds of entry.
 var ledgerMutants = []mutant{
 	{
+		"take an emptied item for the delete of its records",
+		[]edit{{"shard/rules/ledger_describe.go", " || earlier.Emptied", ""}},
+		catcher{shardTests, "TestAnItemDoesNotCallARecordAbsentOnceTheItemBeforeItIsEmptied"},
+	},
+	{
 		"let an ETag from before an upgrade match any replay of its write",
 		[]edit{{"shard/rules/ledger_overrides.go", "NamesETag(op.Op) && j.lastReplayReachedBeyond(op.Key)", "false"}},
 		catcher{"test/stories/ledger", "TestNoETagRestsOnAnOverrideOfAnotherRecordFromBeforeTheUpgrade"},

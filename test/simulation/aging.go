@@ -84,9 +84,16 @@ func (r *run) leap(d time.Duration) {
 func (c *clients) refillEmptied(items []*pb.StrandedWrite) {
 	fillsDisk := func(f *history.Fault) bool { return f.Kind == "full_disk" || f.Kind == "no_room" }
 	mayBeEmptied := func() bool { return isAged(c.r.seed) || slices.ContainsFunc(c.r.history.Faults, fillsDisk) }
-	for _, item := range items {
-		switch {
-		case item.Emptied && item.State != pb.StrandedState_STRANDED_STATE_OPEN && mayBeEmptied():
+	for i, item := range items {
+		// What a write overwrote may be kept only in an earlier item.
+		emptiedNeighbour := func(earlier *pb.StrandedWrite) bool { return earlier.Emptied && earlier.Tenant == item.Tenant }
+		beforeEmptied := item.BeforeOmitted && slices.ContainsFunc(items[:i], emptiedNeighbour)
+		switch closed := item.State != pb.StrandedState_STRANDED_STATE_OPEN; {
+		case beforeEmptied && closed && len(c.listed[item.Id].GetOps()) == len(item.Ops):
+			for j, op := range item.Ops {
+				op.Before = c.listed[item.Id].Ops[j].Before
+			}
+		case item.Emptied && closed && mayBeEmptied():
 			item.Ops, item.Asked = c.listed[item.Id].GetOps(), c.listed[item.Id].GetAsked()
 		case len(item.Ops) > 0:
 			c.listed[item.Id] = item

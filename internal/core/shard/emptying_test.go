@@ -79,6 +79,26 @@ func TestClosedItemsGiveUpTheirDocumentsOnceNothingCanNeedThem(t *testing.T) {
 	}
 }
 
+// The second write does not keep what it overwrote, but refers to the first's item.
+func TestAnItemDoesNotCallARecordAbsentOnceTheItemBeforeItIsEmptied(t *testing.T) {
+	east, west := peerShards(t)
+	east.put("a", `"the first document, which is longer than a reference to it"`)
+	east.put("a", "2")
+	west.takeOver()
+	east.rejoin(west)
+	for _, item := range west.ledger() {
+		west.discard(item)
+	}
+	west.deliver(east, west.ShardState().Outbox.End)
+	delivered := east.ShardState().Inbox.End
+	west.waitAndEmpty(1, delivered)
+	west.do(west.Tick(&shardpb.Tick{Term: west.ShardState().Term, ElapsedMs: 25 * 3_600_000, RetentionMs: 1 << 40, Delivered: delivered}))
+	west.do(west.EmptyStep(1))
+	if items := west.ledger(); !items[0].Emptied || items[1].Emptied || !items[1].BeforeOmitted {
+		t.Fatalf("the items are %v", items)
+	}
+}
+
 // The list is that of a disk of East which has trimmed the delete, and returns after the item has given up its operations.
 func TestADeleteWhoseItemWasEmptiedIsNotFiledAgain(t *testing.T) {
 	east, west := peerShards(t)

@@ -128,7 +128,7 @@ func CurrentDigest(ops int, document func(op int) []byte) string {
 }
 
 // documentBefore returns what a stranded write's operation overwrote. A salvaged write may not know. It reports
-// false if the document was too much to keep, or only an earlier item had it and that item was lost to damage.
+// false if the document was too much to keep, or only an earlier item had it and that item is emptied or lost.
 func (s *Source) documentBefore(w *shardpb.Entry, op int) (document []byte, found bool) {
 	compressed, found := s.compressedBefore(w, op)
 	return s.Decompress(w.Tenant, compressed), found
@@ -145,7 +145,7 @@ func (s *Source) compressedBefore(w *shardpb.Entry, op int) (compressed []byte, 
 	if refers {
 		p := ownership.Position{Incarnation: w.Incarnation, Offset: before.Offset}
 		var earlier shardpb.Item
-		if !s.Load(s.Item(ledger.Name(p, &shardpb.Entry{Tenant: w.Tenant, Epoch: before.Epoch, Seq: before.Seq})), &earlier) {
+		if !s.Load(s.Item(ledger.Name(p, &shardpb.Entry{Tenant: w.Tenant, Epoch: before.Epoch, Seq: before.Seq})), &earlier) || earlier.Emptied {
 			return nil, false
 		}
 		s.LoadOps(&earlier)
