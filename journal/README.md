@@ -143,6 +143,8 @@ sketch that we began from, and *the peak* is [benchmarks/workloads/peak.json](..
 - [One rule for gaps](decisions/one-rule-for-gaps.md): gaps and rounds from the cores that are to spare, for 1, 8 and 200 clients
 - [Reads that never wait](decisions/reads-that-never-wait.md): prompt reads, and looking ahead through misses
 - [Which replica reads](decisions/which-replica-reads.md): a draw by burden, and retries at a sibling
+- [Reads leave an overdue replica](decisions/reads-leave-an-overdue-replica.md): a second try after a few milliseconds of silence
+- [An overload of cold reads](decisions/an-overload-of-cold-reads.md): why a node that refused reads served half as many
 - [One packet for one](decisions/one-packet-for-one.md): a client and a busy node take turns
 - [Cheaper reads](decisions/cheaper-reads.md): a third of the allocations, and why a get still misses its target
 - [Reads from one table, where they arrive](decisions/reads-from-one-table.md): every check on a read, and what makes one cheap

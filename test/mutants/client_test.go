@@ -18,6 +18,16 @@ var clientMutants = []mutant{
 		catcher{"client", "TestAWaitingCallEndsWithItsRefusalBeforeItsDeadline"},
 	},
 	{
+		"client: move a read that is to be made once",
+		[]edit{{"../../client/overdue.go", " && !k.once", ""}},
+		catcher{"client", "TestWhatStaysAtAnOverdueReplica"},
+	},
+	{
+		"client: move a write from an overdue node",
+		[]edit{{"../../client/overdue.go", "!k.traits.ofRecords || ", ""}},
+		catcher{"client", "TestWhatStaysAtAnOverdueReplica"},
+	},
+	{
 		"client: settle for an unconfirmed answer",
 		[]edit{{"../../client/unconfirmed.go", "case other == nil || other.fails(k):", "case true:"}},
 		catcher{"client", "TestEveryReadPrefersAConfirmedAnswerOrSaysThatItHasNone"},

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"tidewell.dev/homeport/internal/core/frontdoor/quota"
 	"tidewell.dev/homeport/internal/core/shard/reads"
 	"tidewell.dev/homeport/internal/core/storage"
 	"tidewell.dev/homeport/internal/core/storage/engine"
@@ -130,4 +131,56 @@ func TestAHotRecordDoesNotWaitForItsBatchsDisk(t *testing.T) {
 		}
 	}
 	t.Fatal("nothing was answered")
+}
+
+// countingPrefetches counts the reads that it is asked to prefetch, by whether their record is hot.
+type countingPrefetches struct {
+	prefetching
+	hot, cold *atomic.Int64
+}
+
+func (b countingPrefetches) PrefetchRead(p *storage.Prefetch, request *pb.Request) {
+	if request.GetGet().GetKey() == "hot" {
+		b.hot.Add(1)
+	} else {
+		b.cold.Add(1)
+	}
+	b.prefetching.PrefetchRead(p, request)
+}
+
+func TestATaskPrefetchesOnlyItsColdReadsAndMakesThemLast(t *testing.T) {
+	released, letGo := context.WithCancel(context.Background())
+	backend := countingPrefetches{newPrefetching(t, &slowDisk{FS: memfs.New(), released: released}), new(atomic.Int64), new(atomic.Int64)}
+	s, _ := start(t, backend)
+	defer letGo()
+	crowd := quota.Holding{Account: quota.AccountOf("another", "another")}
+	for s.memory.Ample() { // so that no read is tried at once
+		s.memory.Charge(quota.Holding{Account: crowd.Account, Bytes: smallAnswer})
+		crowd.Bytes += smallAnswer
+	}
+	defer s.memory.Release(crowd)
+	const count, coldEvery = 100, 4
+	requests := make([]*pb.Request, count)
+	for i := range requests {
+		requests[i] = get(uint64(i), "acme")
+		if i%coldEvery != 0 {
+			requests[i].GetGet().Key = "hot"
+		}
+	}
+	stream, answered := exchangeOn(t, s, tenantToken, requests...), map[uint64]bool{}
+	for len(answered) < count {
+		for _, response := range must(stream.Recv()).Responses {
+			isCold := response.Id%coldEvery == 0
+			if response.GetGet() == nil || answered[response.Id] || isCold != (released.Err() != nil) {
+				t.Fatalf("after %d answers came %v", len(answered), response)
+			}
+			answered[response.Id] = true
+		}
+		if len(answered) == count-count/coldEvery {
+			letGo()
+		}
+	}
+	if hot, cold := backend.hot.Load(), backend.cold.Load(); hot != 0 || cold < count/coldEvery {
+		t.Errorf("%d hot reads were prefetched, and %d cold ones", hot, cold)
+	}
 }
