@@ -53,21 +53,13 @@ type CommandContext struct {
 	DefaultMaxBytes uint64
 	unixMs          int64
 	calendarAgreed  bool
+	longStep        longStep
 	mayRecount      bool
 	sendersAge      uint64 // of a batch, in seconds
 	late            uint64 // at most how long that was on its way, in seconds
 	offered         []byte // the dictionary that a commit has brought
 	awaited         bool   // this replica proposed it, so its response is worth building
 	dry             bool   // the replay of a write stops short of making anything
-}
-
-// giveWay comes before each item of a long command. A follower and a rehearsal let the node's clients go first.
-func (c *Change) giveWay() {
-	if c.Trial != nil {
-		c.Trial.Stints.GiveWayIfDue(c.Shard.M)
-	} else {
-		c.Shard.Group.GiveWay()
-	}
 }
 
 // beginEntry forgets the entry before, which another replica may have applied in another batch.

@@ -198,6 +198,7 @@ func (c *Change) firstUnfinished(from string) (tenant string, found bool) {
 
 // advance takes one step of an unfinished index.
 func (w *indexWriter) advance(c *Change, tenant string, was *shardpb.Index, step *shardpb.IndexStep) {
+	c.beginLongStep()
 	now, rows := was.CloneVT(), &shardpb.IndexRows{}
 	if was.Clearing {
 		rows.Removed = c.nextToClear(tenant, now, int(step.Records))
@@ -236,6 +237,7 @@ func (c *Change) build(tenant string, x *shardpb.Index, step *shardpb.IndexStep,
 	set := c.indexSetOf([]*shardpb.Index{x})
 	records, lost := c.nextToIndex(tenant, x, step)
 	for _, r := range records {
+		c.giveWay()
 		var picked [][]byte
 		if !keyspace.IsStandIn(r.stored) {
 			picked = c.pick(set, tenant, keyspace.ParseRecord(r.stored).Compressed, nil)
@@ -251,6 +253,7 @@ func (c *Change) build(tenant string, x *shardpb.Index, step *shardpb.IndexStep,
 			rows.Added = append(rows.Added, row)
 		}
 	}
+	c.giveWay()
 	for _, clash := range c.clashesIn(tenant, rows) {
 		keys = append(keys, clash.other, clash.record)
 	}
