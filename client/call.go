@@ -345,7 +345,6 @@ func (k *call) answered(response *pb.Response) {
 	switch {
 	case refusal == nil:
 		k.cluster.budget.earn(creditPerAnswer)
-		k.cluster.moves.earn(creditPerAnswer)
 		k.cluster.borrow(k.token)
 		k.noteStall()
 		k.settle(Result{

@@ -98,7 +98,6 @@ type cluster struct {
 	regions  [pb.West + 1]*region // nil for a region without addresses
 	tokens   tokens
 	budget   retryBudget
-	moves    retryBudget // of reads that leave an overdue replica
 	waiting  waitingRooms
 	paused   pausedCalls
 	loan     *loan
@@ -192,7 +191,6 @@ func (c *cluster) watch() {
 		case <-ticker.C:
 		}
 		c.budget.earn(creditPerTick)
-		c.moves.earn(creditPerTick)
 		now := time.Now()
 		c.waiting.sweep(now)
 		for _, r := range c.regions {

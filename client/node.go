@@ -112,6 +112,12 @@ func (n *node) release(k *call) {
 	n.owed.Add(-1)
 }
 
+// noteBytes follows each read of the node's socket.
+func (n *node) noteBytes() {
+	n.quiet.Store(0)
+	n.patience.receiving.Store(true)
+}
+
 // heard delivers a batch of responses. Those to calls that were taken back are dropped.
 func (n *node) heard(batch *pb.ResponseBatch, responses ...[]byte) {
 	n.quiet.Store(0)

@@ -12,7 +12,7 @@ import (
 // until it is heard again. See journal/decisions/reads-leave-an-overdue-replica.md.
 //
 // It will still make the reads that it was sent. A node that is merely busy goes on sending, and its usual wait grows,
-// so an overload moves few. A budget bounds them all the same.
+// so an overload moves few. They spend the budget for retries all the same.
 
 // A node is overdue after leastPatience, and usualWaits times its usual wait more.
 const (
@@ -20,10 +20,13 @@ const (
 	usualWaits    = 2
 )
 
-// patience is how long a node may leave its plain gets unanswered. The node's lock guards all but overdue.
+// patience is how long a node may leave its plain gets unanswered. The node's lock guards all but the atomics.
 type patience struct {
 	overdue atomic.Bool
-	gets    int // that have been sent and not answered
+	// receiving says that part of a message has come since the wait began. On a narrow line, a second attempt at a large
+	// answer would only share it with the first.
+	receiving atomic.Bool
+	gets      int // that have been sent and not answered
 	// usual is a moving average of their waits, or zero before the first. Unlike a speed it does not fade, since the
 	// next get of a quiet client is as far from the node as the last.
 	usual time.Duration
@@ -44,6 +47,7 @@ func (p *patience) observe(wait time.Duration) {
 
 // renew begins the wait afresh, if any get is awaited.
 func (p *patience) renew(now time.Duration) {
+	p.receiving.Store(false)
 	if p.gets == 0 || p.usual == 0 {
 		p.ends = 0
 		p.timer.Stop()
@@ -82,7 +86,10 @@ func (p *patience) runsOut(now time.Duration) bool {
 	switch {
 	case p.ends == 0 || now < p.ends:
 		return false
-	case p.gets == 0 || now > p.ends+leastPatience: // If this process has stood still, the answer may be in its socket.
+	case p.gets == 0 || p.receiving.Load():
+		p.renew(now)
+		return false
+	case now > p.ends+leastPatience: // This process has stood still, so the answer may be in its socket.
 		p.renew(now)
 		return false
 	}
@@ -122,5 +129,5 @@ func (k *call) mayMove(sent bool, now time.Duration) bool {
 		return k.attempts == 0
 	}
 	awaitsToken := k.hasToken && now-k.left > tick // It would only begin its wait again.
-	return k.attempts == 1 && !k.once && !awaitsToken && k.cluster.moves.spend()
+	return k.attempts == 1 && !k.once && !awaitsToken && k.cluster.budget.spend(debtForMoves)
 }

@@ -89,7 +89,7 @@ func TestWhatStaysAtAnOverdueReplica(t *testing.T) {
 		"a read that has moved already":   func(_ cellOfThree, k *call) { k.attempts = 1 },
 		"a read that may no longer start": func(_ cellOfThree, k *call) { k.expiry = k.started },
 		"a read that awaits its token":    func(_ cellOfThree, k *call) { k.hasToken, k.traits.prompt = true, false },
-		"a read beyond the budget":        func(_ cellOfThree, k *call) { k.cluster.moves.debt.Store(greatestDebt) },
+		"a read beyond the budget":        func(_ cellOfThree, k *call) { k.cluster.budget.debt.Store(debtForMoves) },
 		"a read that no other would take": func(c cellOfThree, _ *call) {
 			c.other.patience.overdue.Store(true)
 			c.leader.noteBehind([]uint32{0})
@@ -117,6 +117,11 @@ func TestAReplicaIsNotOverdueForAPauseOfTheClientOrWhileItSends(t *testing.T) {
 	c.paused.moveReadsIfOverdue(1)
 	if k.node != c.paused {
 		t.Fatal("a read left a replica that had just been heard")
+	}
+	c.paused.noteBytes()
+	c.paused.moveReadsIfOverdue(c.paused.patience.ends)
+	if k.node != c.paused {
+		t.Fatal("a read left a replica whose answer was arriving")
 	}
 	c.paused.moveReadsIfOverdue(c.paused.patience.ends)
 	if k.node != c.other {

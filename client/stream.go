@@ -89,7 +89,7 @@ func (n *node) connect(ctx context.Context) error {
 	n.mu.Lock()
 	n.hangUp, n.clock = hangUp, nodeClock{} // Another process may have answered.
 	n.mu.Unlock()
-	c.socket.onRead = func() { n.quiet.Store(0) }
+	c.socket.onRead = n.noteBytes
 	n.heard(answer)
 	n.noteHello(answer)
 	n.broke.Store(nil)

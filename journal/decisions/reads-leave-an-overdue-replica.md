@@ -9,7 +9,7 @@ The hosts withhold time from single machines, which we take to come in pauses. [
 
 A node that owes a plain get, and has sent nothing for 8 ms and twice its usual wait, is *overdue* ([overdue.go](../../client/overdue.go)). Its reads go to another replica, and it gets none until it is heard again.
 
-- **Silence is the sign, and not slowness.** A node that is full goes on sending, and its usual wait grows. So an overload moves few reads, and a budget holds them to a tenth of the answers.
+- **Silence is the sign, and not slowness.** A node that is full goes on sending, and its usual wait grows. So an overload moves few reads, and they come out of the budget for retries, of which they may not take the last quarter. A message that is still arriving is no silence.
 - **A read moves once, and its first attempt is dropped.** To let both race would gain only where the pause ends within the second attempt, and a call would belong to two nodes.
 - **A timer that rings 8 ms late judges nobody.** The client itself has then stood still, and the answer may be in its socket.
 - **The usual wait does not fade,** as a node's speed does. A quiet client 70 ms from its nodes would otherwise send every read twice.
@@ -29,4 +29,4 @@ Each of six nodes was stopped every 300 ms on average, for 12 ms at the median a
 | With no pauses: server cores | 2.98, 3.00, 3.10 | 3.06, 2.99, 3.11 |
 | At 400,000 gets a second: a get's µs; the generator's cores | 6.9, 6.0, 6.9; 4.1, 4.5, 4.9 | 6.6, 6.4, 6.8; 4.4, 4.6, 4.6 |
 
-The pauses are made up, and the 8 ms and the factor of two were not varied. Writes gain nothing, since only the leader can take them.
+In those runs moves had a budget of their own, and only whole messages counted. The pauses are made up, and the 8 ms and the factor of two were not varied. Writes gain nothing, since only the leader can take them.
