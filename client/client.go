@@ -2,7 +2,7 @@
 //
 // One [Client] serves a whole program. It finds the nodes that hold each tenant, gathers concurrent
 // calls to a node into one packet, and goes around nodes and regions that fail. If a replica is some ten
-// milliseconds late with a get that has no token, its reads go to another.
+// milliseconds late with a get that needs no wait, its reads go to another.
 //
 // # Retries
 //

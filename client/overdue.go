@@ -7,7 +7,7 @@ import (
 )
 
 // A replica whose machine stands still for a tenth of a second is not yet silent (health.go), and its reads would wait
-// all that time beside two replicas that could answer them. So a node that owes a plain get, and has sent nothing for
+// all that time beside two replicas that could answer them. So a node that owes a prompt get, and has sent nothing for
 // much longer than those usually take, is overdue. Its reads move to another replica, once each, and it gets no more
 // until it is heard again. See journal/decisions/reads-leave-an-overdue-replica.md.
 //
@@ -20,7 +20,7 @@ const (
 	usualWaits    = 2
 )
 
-// patience is how long a node may leave its plain gets unanswered. The node's lock guards all but the atomics.
+// patience is how long a node may leave its prompt gets unanswered. The node's lock guards all but the atomics.
 type patience struct {
 	overdue atomic.Bool
 	// receiving says that part of a message has come since the wait began. On a narrow line, a second attempt at a large
@@ -128,6 +128,6 @@ func (k *call) mayMove(sent bool, now time.Duration) bool {
 	if !sent {
 		return k.attempts == 0
 	}
-	awaitsToken := k.hasToken && now-k.left > tick // It would only begin its wait again.
+	awaitsToken := k.hasToken && !k.traits.prompt && now-k.left > tick // It would only begin its wait again.
 	return k.attempts == 1 && !k.once && !awaitsToken && k.cluster.budget.spend(debtForMoves)
 }

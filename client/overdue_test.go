@@ -1,6 +1,8 @@
 package client
 
 import (
+	"context"
+	"slices"
 	"testing"
 	"time"
 
@@ -88,7 +90,7 @@ func TestWhatStaysAtAnOverdueReplica(t *testing.T) {
 		"a call that is made once":        func(_ cellOfThree, k *call) { k.once = true },
 		"a read that has moved already":   func(_ cellOfThree, k *call) { k.attempts = 1 },
 		"a read that may no longer start": func(_ cellOfThree, k *call) { k.expiry = k.started },
-		"a read that awaits its token":    func(_ cellOfThree, k *call) { k.hasToken, k.traits.prompt = true, false },
+		"a read that awaits its token":    func(_ cellOfThree, k *call) { k.hasToken, k.isGet = true, true },
 		"a read beyond the budget":        func(_ cellOfThree, k *call) { k.cluster.budget.debt.Store(debtForMoves) },
 		"a read that no other would take": func(c cellOfThree, _ *call) {
 			c.other.patience.overdue.Store(true)
@@ -141,5 +143,35 @@ func TestPatienceFollowsALastingWaitButNotOnePause(t *testing.T) {
 	}
 	if p.length() < 120*time.Millisecond {
 		t.Errorf("at a wait of 70 ms it is %v", p.length())
+	}
+}
+
+func TestAGetWithTheClientsOwnTokenIsTimedWhereItNeedNotWait(t *testing.T) {
+	for name, each := range map[string]struct {
+		epoch          uint64
+		recent, prompt bool
+	}{
+		"this region's write":      {epoch: 3, prompt: true},
+		"one that it just made":    {epoch: 3, recent: true},
+		"the other region's write": {epoch: 2},
+	} {
+		c := newCellOfThree(t)
+		client := &Client{cluster: c.region.cluster}
+		client.config.Local, client.regions[pb.East] = pb.East, c.region
+		client.tokens.remember("acme", &pb.CommitResponse{Token: "token", Epoch: each.epoch, Seq: 1})
+		if each.recent {
+			c.region.written.note("acme", clock()+usualWait)
+		}
+		ctx, cancel := context.WithCancel(t.Context())
+		go func() {
+			for c.region.crowd.queued.Load() == 0 {
+				time.Sleep(time.Millisecond)
+			}
+			cancel()
+		}()
+		_, _ = client.Get(ctx, "acme", "key") // Nobody answers.
+		if k := slices.Concat(c.leader.queue, c.paused.queue, c.other.queue)[0]; k.traits.prompt != each.prompt {
+			t.Errorf("after %s, a get is timed: %t", name, k.traits.prompt)
+		}
 	}
 }

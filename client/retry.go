@@ -12,7 +12,8 @@ import (
 type traits struct {
 	writes, repeatable, appliedOnce, atOwner  bool
 	roams, staysOnceSent, patient, diagnostic bool
-	// prompt: a replica answers it at once, so its wait is a measure of the node.
+	// prompt: a replica answers it at once, so its wait is a measure of the node. A get with a token is prompt in the
+	// region that made the token's write, once its followers have had time to get that.
 	prompt bool
 	// ofRecords: any replica may answer it.
 	ofRecords bool

@@ -14,7 +14,9 @@ A node that owes a plain get, and has sent nothing for 8 ms and twice its usual 
 - **A timer that rings 8 ms late judges nobody.** The client itself has then stood still, and the answer may be in its socket.
 - **The usual wait does not fade,** as a node's speed does. A quiet client 70 ms from its nodes would otherwise send every read twice.
 
-A read with a token may rightly wait, so it makes no node overdue. It does move with the others, unless it has waited long. **A client all of whose reads have tokens therefore gains nothing.**
+A read with a token may rightly wait, so at first it made no node overdue. But `Client.Get` adds a token for every tenant that the client has ever written, and the generator's `Send` does not.
+So no benchmark had shown that most programs' gets were never timed, for this or for the draw of a follower. Such a get now counts as plain in the region that made its write, from 30 ms after the client last wrote the tenant. That has a test, and was not measured.
+Any other token, such as those of a gateway's callers, still makes no node overdue. Its read moves with the others, unless it has waited long.
 
 ## Results
 
