@@ -345,6 +345,7 @@ func (k *call) answered(response *pb.Response) {
 	switch {
 	case refusal == nil:
 		k.cluster.budget.earn(creditPerAnswer)
+		k.cluster.moves.earn(creditPerAnswer)
 		k.cluster.borrow(k.token)
 		k.noteStall()
 		k.settle(Result{

@@ -98,6 +98,7 @@ type cluster struct {
 	regions  [pb.West + 1]*region // nil for a region without addresses
 	tokens   tokens
 	budget   retryBudget
+	moves    retryBudget // of reads that leave an overdue replica
 	waiting  waitingRooms
 	paused   pausedCalls
 	loan     *loan
@@ -191,6 +192,7 @@ func (c *cluster) watch() {
 		case <-ticker.C:
 		}
 		c.budget.earn(creditPerTick)
+		c.moves.earn(creditPerTick)
 		now := time.Now()
 		c.waiting.sweep(now)
 		for _, r := range c.regions {

@@ -28,6 +28,7 @@ type node struct {
 
 	// For choosing a node without a lock.
 	speed                  speed
+	patience               patience
 	copesUntil, shedsUntil atomic.Int64 // by clock; shortly after it last served a read, and last refused one as overloaded
 	parked                 atomic.Int32 // of what it owes, the reads that have long waited for their tokens
 	askedGaps              struct{ reads, writes atomic.Int64 }
@@ -69,9 +70,9 @@ type node struct {
 }
 
 func newNode(r *region, address string) *node {
-	return &node{
-		region: r, address: address, wake: make(chan struct{}, 1), alarm: time.NewTimer(never),
-	}
+	n := &node{region: r, address: address, wake: make(chan struct{}, 1), alarm: time.NewTimer(never)}
+	n.patience.timer = time.AfterFunc(never, func() { n.moveReadsIfOverdue(clock()) })
+	return n
 }
 
 func (n *node) enqueue(k *call) {
@@ -122,17 +123,8 @@ func (n *node) heard(batch *pb.ResponseBatch, responses ...[]byte) {
 		n.busyUntil.Store(int64(clock() + busyMemory))
 	}
 	calls := n.takeAnswered(batch.Clock, responses)
-	now, earliest := clock(), never
-	for _, k := range calls {
-		if k != nil && k.traits.prompt {
-			earliest = min(earliest, k.left)
-		}
-	}
-	if earliest != never {
-		n.speed.observe(now - earliest)
-	}
 	n.region.crowd.leave(calls...)
-	n.deliver(calls, responses, now)
+	n.deliver(calls, responses, clock())
 	clear(calls)
 }
 
@@ -154,11 +146,21 @@ func (n *node) takeAnswered(nodeClock int64, responses [][]byte) []*call {
 			taken++
 		}
 	}
+	now, gets, longestWait := n.clock.readAt, 0, time.Duration(0)
 	for _, k := range calls {
-		if k != nil {
-			n.bytes -= len(k.encoded)
+		if k == nil {
+			continue
+		}
+		n.bytes -= len(k.encoded)
+		if k.traits.prompt {
+			gets++
+			longestWait = max(longestWait, now-k.left)
 		}
 	}
+	if gets > 0 {
+		n.speed.observe(longestWait)
+	}
+	n.patience.noteHeard(gets, longestWait, now)
 	n.owed.Add(-taken)
 	n.answered = calls
 	return calls
@@ -235,6 +237,9 @@ func (n *node) withdraw(chosen func(k *call, sent bool) bool) (unsent, sent []*c
 		if chosen(k, true) {
 			n.sent.take(id)
 			n.release(k)
+			if k.traits.prompt {
+				n.patience.gets--
+			}
 			sent = append(sent, k)
 		}
 	}

@@ -197,6 +197,7 @@ func (n *node) nextBatch(spare []byte) []byte {
 		frame = appendRequest(frame, k.encodedFor(n.hello.Load()), n.sent.add(k), k.deadline.Sub(wall), expiry, onlyIn)
 	}
 	n.noteDeparture(now)
+	n.patience.noteSent(n.queue[:count], now)
 	n.region.crowd.depart(n.queue[:count]...)
 	n.queue = slices.Delete(n.queue, 0, count)
 	n.boarding.Store(len(n.queue) > 0)
