@@ -810,6 +810,7 @@ what that cost, which test shows it and who found it.
 - [2000. The benchmark started from an old read, and called right answers wrong](bugs/2000-a-benchmark-started-from-an-old-read.md)
 - [2080. A summary without a leader hung for ten minutes](bugs/2080-a-summary-without-a-leader-hung.md)
 - [2081. `status --wait` did not wait for nodes that were starting](bugs/2081-status-did-not-wait-for-starting-nodes.md)
+- [2082. A ledger of wide commits could not be listed](bugs/2082-a-ledger-of-wide-commits-could-not-be-listed.md)
 
 ## Old words and new
 

@@ -39,8 +39,11 @@ func (h *Rehearsal) CanGoOn() bool {
 	return h.Err == nil && h.Fetched < BytesReadPerPage && h.Trial.Bytes < h.Shard.TrialBytes
 }
 
-// MostItemsAhead bounds the open items that a page rehearses before its own.
-const MostItemsAhead = 10_000
+// MostOperationsAhead bounds the operations of the open items that a page rehearses before its own.
+const MostOperationsAhead = 10_000
+
+// OperationsOf measures what it costs to judge or rehearse an item. One that changes no record counts too.
+func OperationsOf[Op any](ops []Op) int { return max(1, len(ops)) }
 
 // Obstacle is a lasting refusal of a replay, as a conflict. It is zero if there is none.
 type Obstacle struct {
@@ -73,17 +76,29 @@ func (c *Change) MayBecomeRefused(loaded *shardpb.Item) bool {
 	return w.Asked != nil || t.Indexes > 0 || t.Quota.OrDefault(c.DefaultMaxBytes) != 0
 }
 
-// OpenBetween names the open items from one name up to another. It stops once they are more than MostItemsAhead.
-func (h *Rehearsal) OpenBetween(from, to []byte) (names [][]byte) {
+// OpenBetween names the open items from one name up to another, and counts their operations. It gives up, with a count
+// above MostOperationsAhead, once they are more than a page could rehearse.
+func (h *Rehearsal) OpenBetween(from, to []byte) (names [][]byte, operations int) {
+	loaded := 0
 	h.Scan(h.Item(from), h.Item(to), func(key, value []byte) bool {
 		var outline shardpb.ItemOutline
 		h.Check(outline.UnmarshalVTUnsafe(value))
-		if outline.State == ledger.Open {
-			names = append(names, bytes.Clone(h.Rest(key)))
+		if h.Err != nil || outline.State != ledger.Open {
+			return h.Err == nil
 		}
-		return h.Err == nil && len(names) <= MostItemsAhead
+		item, fetched := &shardpb.Item{Write: &shardpb.Entry{}}, h.Fetched
+		h.Check(item.UnmarshalVTUnsafe(value))
+		h.LoadOps(item)
+		loaded += h.Fetched - fetched
+		h.Fetched = fetched // The item's replay is charged for them.
+		names = append(names, bytes.Clone(h.Rest(key)))
+		operations += OperationsOf(item.Write.Ops)
+		if loaded >= BytesReadPerPage {
+			operations += MostOperationsAhead
+		}
+		return h.Err == nil && operations <= MostOperationsAhead
 	})
-	return names
+	return names, operations
 }
 
 // DryReplay returns an item with what its replay would be told, and makes nothing. It returns neither unless the item

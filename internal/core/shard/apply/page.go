@@ -31,4 +31,6 @@ func (p *Page) Take(size int) bool {
 const (
 	ItemsScannedPerPage = 100_000
 	BytesReadPerPage    = 64 << 20
+	// OperationsPerPage is of the items that it shows, each of which is judged and may be rehearsed.
+	OperationsPerPage = 2000
 )

@@ -32,6 +32,8 @@ type forecaster struct {
 	tenant string
 	// now has made nothing.
 	now *apply.Rehearsal
+	// operations is how many the item has that is being forecast.
+	operations int
 	queues
 }
 
@@ -44,7 +46,7 @@ type queue struct {
 	force bool
 	next  []byte // the name from which on it has yet to try them
 	stuck bool
-	// tried counts its items. Until it goes on in another page, inherited is how many of them earlier pages tried.
+	// tried counts its items' operations. Until it goes on in another page, inherited is how many of them earlier pages tried.
 	tried, inherited int
 	// last is the outcome of the latest item that was asked about.
 	last     outcome
@@ -67,6 +69,7 @@ func (f *forecaster) forecast(described *pb.StrandedWrite, name []byte) {
 	if item == nil {
 		return
 	}
+	f.operations = apply.OperationsOf(described.Ops)
 	if f.Allows(release.Rolling) {
 		described.ForceRefusal = refusal.GetDetail()
 	}
@@ -139,9 +142,10 @@ func (f *forecaster) tryInTurn(q *queue, name []byte) (_ outcome, tried bool) {
 	if bytes.Equal(name, q.lastName) { // It did not fit in the page before.
 		return q.last, true
 	}
-	earlier := q.OpenBetween(q.next, name)
-	q.stuck = q.inherited+len(earlier) > apply.MostItemsAhead
+	earlier, operations := q.OpenBetween(q.next, name)
+	q.stuck = q.inherited+operations > apply.MostOperationsAhead
 	q.inherited = 0
+	q.tried += operations + f.operations
 	for _, other := range earlier {
 		if q.stuck = q.stuck || !q.CanGoOn(); q.stuck {
 			break
@@ -160,7 +164,6 @@ func (f *forecaster) tryInTurn(q *queue, name []byte) (_ outcome, tried bool) {
 
 // try makes an item, unless it is refused, and then it stays open.
 func (q *queue) try(name []byte) outcome {
-	q.tried++
 	item := q.OpenItem(name)
 	if item == nil {
 		return outcome{}

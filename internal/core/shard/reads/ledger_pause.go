@@ -61,7 +61,7 @@ func (f *forecaster) pause() {
 
 // mayPause leaves out a queue that the next page would not have got as far with, and one that repair could change.
 func (q *queue) mayPause() bool {
-	return q.Rehearsal != nil && !q.stuck && q.tried <= apply.MostItemsAhead && q.CanGoOn() &&
+	return q.Rehearsal != nil && !q.stuck && q.tried <= apply.MostOperationsAhead && q.CanGoOn() &&
 		!q.State.MayHaveStandIns && !q.MetLostDictionary && !q.MayHide()
 }
 

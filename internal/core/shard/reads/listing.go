@@ -118,8 +118,9 @@ func (r *Reading) pageOfLedger(q *pb.ListStrandedRequest, scope *pb.TenantScope,
 	foreign := r.ForeignItems(scope, q.GetTenant(), r)
 	doomed := r.doomedItems()
 	forecasts := &forecaster{Reading: r}
+	operations := 0
 	r.Scan(start, end, func(key, value []byte) bool {
-		if room.Full() || !work.Take(len(value)) {
+		if room.Full() || operations >= apply.OperationsPerPage || !work.Take(len(value)) {
 			list.Next = ledger.IDSpelling.EncodeToString(r.Rest(key))
 		} else if item := r.itemAskedFor(q, value); item != nil && !foreign(item) && !doomed(item) {
 			fetched := r.Fetched
@@ -129,6 +130,7 @@ func (r *Reading) pageOfLedger(q *pb.ListStrandedRequest, scope *pb.TenantScope,
 				r.describeReadableOps(described, item)
 			}
 			work.Bytes -= r.Fetched - fetched
+			operations += apply.OperationsOf(described.Ops)
 			if size := described.SizeVT() + limits.DecodedItemBytes*(len(described.Ops)+len(described.Asked)); len(list.Items) > 0 && size > room.Bytes {
 				list.Next = described.Id
 			} else {
