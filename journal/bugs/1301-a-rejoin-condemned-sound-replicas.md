@@ -9,7 +9,8 @@ A replica that has restarted has other filters, and lets everything through unti
 
 **Cost.** One more read for each undone write with a key.
 
-**What stands.** Two replicas that both run 0.3.0 can still condemn each other.
+**What stands.** Two replicas that both run 0.3.0 can still condemn each other. On real processes, one went back to 0.3.0 two minutes after a rejoin, and led.
+The other then showed `replica_differs`, and was neither rebuilt nor ready until it was itself upgraded, four minutes later. Their states were equal.
 
 **Tests.** `TestARejoinOfAnOldShardCastsNoDoubtOnAReplica`, `TestTheChecksumOfAnUndoDoesNotGoByTheBloomFilter`, and on the two real binaries `go test ./test/upgrade -run BesideTheThird -aged`.
 
