@@ -7,6 +7,7 @@
 but it costs about 50 µs for each *operation*. So a page outlasted a read's 2 s, and each retry began again at another replica.
 
 **Fix.** The bound is 10,000 operations, and a page shows about 2,000. The slowest first page now takes 0.3 s, and 3,000 such items are exported in 16 s, on crowded cores.
+Orders of five records were slow too: 9,300 took 68 s to export while their tenant was being written, and now 13,400 take 10 s.
 
 **Cost.** Behind fewer items than before, one that force would refuse says `earlier` and not `guard` or `quota`. No replay is judged differently.
 
