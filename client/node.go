@@ -72,6 +72,7 @@ type node struct {
 func newNode(r *region, address string) *node {
 	n := &node{region: r, address: address, wake: make(chan struct{}, 1), alarm: time.NewTimer(never)}
 	n.patience.timer = time.AfterFunc(never, func() { n.moveReadsIfOverdue(clock()) })
+	n.patience.timer.Stop() // While it runs it keeps the node, and so its client.
 	return n
 }
 

@@ -175,3 +175,28 @@ func TestEachReadGetsItsOwnAnswerWhenItsBatchIsSplit(t *testing.T) {
 		}
 	}
 }
+
+func TestAnOverloadShedsNoReadThatHasBeenPrefetched(t *testing.T) {
+	backend, letGo := stuck()
+	s, _ := start(t, backend)
+	defer letGo()
+	occupy(t, s, backend)
+	account, turn := quota.AccountOf("flooder", "acme"), s.gate.NewTurn(t.Context().Done())
+	go func() {
+		turn.Begin(gate.Reading, account)
+		turn.End()
+	}()
+	await(func() bool { return s.gate.Overloaded(account) })
+	// A pause of this test makes a read so old that it is shed in any case.
+	for tries := 0; tries < 100; tries++ {
+		late := &task{batch: &batch{server: s, arrived: s.now().Add(-2 * shortTimeout)}, account: account}
+		if refusal := late.obstacle(); refusal != errNoTime {
+			t.Fatalf("a read that had waited long met %v", refusal)
+		}
+		late.disk.covered = 1
+		if late.obstacle() == nil {
+			return
+		}
+	}
+	t.Error("a read was shed after its prefetch")
+}
