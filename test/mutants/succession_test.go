@@ -110,6 +110,11 @@ var successionMutants = []mutant{
 		catcher{"test/stories/copies", "TestASilentMemberIsCalledWhereTheSettingsPutIt"},
 	},
 	{
+		"succession: follow another founding's leader without its report",
+		[]edit{{"raft/replica/group.go", "g.verifier.checkFounding()", ""}},
+		catcher{"internal/core/raft/replica", "TestAFounderOfOtherVotersDoesNotKeepThemInTheGroupThatItJoins"},
+	},
+	{
 		"succession: give a session to a duplicate that greets first",
 		[]edit{{"region/directory/contacts.go", " || st.runsElsewhere(from)", ""}},
 		catcher{"test/stories/copies", "TestANewControllerIgnoresTheCopiesThatItsNodeIgnores"},

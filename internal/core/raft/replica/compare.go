@@ -60,6 +60,8 @@ type verifier struct {
 	intact bool // the watermark proved, as it opened, that it had forgotten nothing
 	// vouchedUntil is when the last word for the disks that named its history ends.
 	vouchedUntil ticks
+	// founded says that the replica wrote the group's first entry, and has since neither led nor had a leader's report.
+	founded bool
 	// forkedSince is what the replica's reports say of its fork, if it has moved away. See rival.go.
 	forkedSince *uint64
 }
@@ -220,6 +222,7 @@ func (vf *verifier) found() bool {
 	vf.log.adoptTerm(1)
 	vf.log.append([]*raftpb.Entry{membershipEntry(position{1, foundingIndex}, vf.placement)})
 	vf.log.head.Commit = foundingIndex
+	vf.founded = true
 	vf.log.saveHead()
 	return true
 }

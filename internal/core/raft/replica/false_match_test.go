@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -90,4 +91,41 @@ func TestAnAnchorCoversTheEmptyEntriesThatItStepsOver(t *testing.T) {
 	if named := leader.anchorOf(12); leader.lacksAnchor(named, 12) || !rival.lacksAnchor(named, 12) {
 		t.Errorf("%v does not tell a write from an empty entry in its place", named)
 	}
+}
+
+// Every founding begins with an entry of the same term and index, which names its voters.
+func TestAFounderOfOtherVotersDoesNotKeepThemInTheGroupThatItJoins(t *testing.T) {
+	t.Run("it hears the leader's report first", func(t *testing.T) { foundOtherVoters(t, false) })
+	t.Run("it hears the leader's entries first", func(t *testing.T) { foundOtherVoters(t, true) })
+}
+
+// b and c lose their disks, and b founds the group with d. Then a is heard again, and leads by the first founding.
+func foundOtherVoters(t *testing.T, entriesFirst bool) {
+	c := newCluster(t, 1, 4, 1)
+	c.memory = 32 << 20 // so that the log keeps its first entry
+	c.start(c.nodes...)
+	c.settle()
+	c.write(2)
+	b := c.node("b")
+	c.isolate(c.node("a"))
+	c.wipe(b, c.node("c"))
+	c.place(0, "b", "c", "d")
+	c.start(b, c.node("c"))
+	c.await("b's founding", 5*time.Second, func() bool { return b.lists[0] != nil && b.lists[0].group.log.last().index == foundingIndex })
+
+	c.heal()
+	c.isolate(b)
+	c.place(0, "a", "b", "c")
+	c.Run(time.Second)
+	if entriesFirst {
+		b.lists[0].group.verifier.nextPoll = b.host.now + 2*second
+	}
+	c.heal()
+	c.Run(3 * time.Second)
+	c.write(1)
+	c.Run(5 * time.Second)
+	if voters := b.lists[0].group.membership().GetVoters(); !slices.Contains(voters, "a") {
+		t.Fatalf("b follows %s, and takes the voters to be %v", b.lists[0].status.Leader, voters)
+	}
+	c.settle()
 }

@@ -121,6 +121,7 @@ func (g *Group) receive(from *peer, e envelope) {
 	if e.recoveryGeneration > g.recoveryGeneration() {
 		g.verifier.poll(from)
 	}
+	g.verifier.checkFounding()
 	if g.node == nil || e.recoveryGeneration != g.recoveryGeneration() {
 		return
 	}

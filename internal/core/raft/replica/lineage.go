@@ -184,12 +184,19 @@ func (hs *historian) outvoted(leader *replicapb.Report) bool {
 // givesWayTo reports whether this replica must be erased for a leader that counts it as a member.
 func (hs *historian) givesWayTo(node string, leader *replicapb.Report) bool {
 	if holdsRestartID(leader, wal.LastRestartID(hs.applied.Lineage)) {
-		return false
+		return leader.Term >= hs.term() && hs.foundedOtherVoters(leader)
 	}
 	if leader.Term < hs.term() {
 		return hs.leftBehindFor(leader)
 	}
 	return hs.desertedFor(leader) || !hs.mayBeRival(node) || hs.outvoted(leader)
+}
+
+// foundedOtherVoters reports whether this replica and a leader each go by the first entry of a founding, and those name
+// other voters. Every founding gives that entry the same term, so Raft takes the two for one.
+func (hs *historian) foundedOtherVoters(leader *replicapb.Report) bool {
+	own, others := hs.membership(), leader.Membership
+	return own.GetIndex() == foundingIndex && others.GetIndex() == foundingIndex && len(without(own.Voters, others.Voters...)) > 0
 }
 
 // leftBehindFor reports whether no majority of this replica's voters is placed here, while one of a leader's is, and

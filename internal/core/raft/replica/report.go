@@ -69,6 +69,14 @@ func (vf *verifier) checkLeader() {
 	}
 }
 
+// checkFounding has a founder ask for the report of a leader that it follows. See foundedOtherVoters.
+func (vf *verifier) checkFounding() {
+	vf.founded = vf.founded && !vf.status.Leading
+	if vf.founded {
+		vf.checkLeader()
+	}
+}
+
 func (vf *verifier) pollAll() {
 	if vf.host.now < vf.nextPoll {
 		return
@@ -123,6 +131,7 @@ func (vf *verifier) receiveReport(from *peer, r *replicapb.Report) {
 
 // hearLeader learns from a leader's report whether this replica still belongs to the group.
 func (vf *verifier) hearLeader(from *peer, r *replicapb.Report) {
+	vf.founded = false
 	switch {
 	case isMember(r.Membership, vf.host.name):
 		if vf.compared && vf.historian.givesWayTo(from.Name, r) {
