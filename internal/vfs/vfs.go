@@ -36,6 +36,9 @@ type FS interface {
 	GetDiskUsage(path string) (DiskUsage, error)
 	// Gatherer returns nil if reads cost no less together than apart.
 	Gatherer() Gatherer
+	// Together makes calls that wait for the disk, in any order or all at once, and joins their errors. Syncs that overlap
+	// share a commit of the file system's journal, and a flush of the disk.
+	Together(calls ...func() error) error
 }
 
 // File is an open file or folder. It neither changes nor keeps the bytes that it is given to write.

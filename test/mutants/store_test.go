@@ -8,12 +8,12 @@ var churn = catcher{"internal/core/storage/segments", "TestChurnAndCompactionKee
 var storeMutants = []mutant{
 	{
 		"store: name a segment before its bytes are synced",
-		[]edit{{"storage/segments/stream.go", "err = file.SyncData()", "_ = file"}},
+		[]edit{{"storage/segments/unsynced.go", "err := f.SyncData()", "var err error"}},
 		storeFaults,
 	},
 	{
 		"store: switch manifests before the new segments' names are synced",
-		[]edit{{"storage/segments/manifest.go", "if err := durable.SyncFolder(s.store.fs, s.store.dir); err != nil {", "if err := error(nil); err != nil {"}},
+		[]edit{{"storage/segments/manifest.go", "{func() error { return durable.SyncFolder(files, s.store.dir) }}", "{}"}},
 		storeFaults,
 	},
 	{
@@ -43,7 +43,7 @@ var storeMutants = []mutant{
 	},
 	{
 		"store: leave a compaction's segments on a full disk",
-		[]edit{{"storage/segments/space.go", "stageManifest(d.next); err != nil {\n\t\treturn errors.Join(err, d.discard())", "stageManifest(d.next); err != nil {\n\t\treturn err"}},
+		[]edit{{"storage/segments/space.go", "stageManifest(d); err != nil {\n\t\treturn errors.Join(err, d.discard())", "stageManifest(d); err != nil {\n\t\treturn err"}},
 		storeFaults,
 	},
 	{

@@ -6,6 +6,7 @@ import (
 	"io"
 	"io/fs"
 	"os"
+	"sync"
 
 	"golang.org/x/sys/unix"
 
@@ -88,3 +89,13 @@ func (FS) GetDiskUsage(path string) (vfs.DiskUsage, error) {
 }
 
 func (FS) Gatherer() vfs.Gatherer { return nil }
+
+func (FS) Together(calls ...func() error) error {
+	errs := make([]error, len(calls))
+	var all sync.WaitGroup
+	for i, call := range calls {
+		all.Go(func() { errs[i] = call() })
+	}
+	all.Wait()
+	return errors.Join(errs...)
+}

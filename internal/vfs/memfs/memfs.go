@@ -97,6 +97,13 @@ func (a adapter) Stat(name string) (fs.FileInfo, error)            { return a.FS
 
 func (adapter) Gatherer() vfs.Gatherer { return nil }
 
+func (adapter) Together(calls ...func() error) (err error) {
+	for _, call := range calls {
+		err = errors.Join(err, call())
+	}
+	return err
+}
+
 func (a adapter) GetDiskUsage(path string) (vfs.DiskUsage, error) {
 	usage, err := a.FS.GetDiskUsage(path)
 	return vfs.DiskUsage(usage), err

@@ -25,7 +25,8 @@
 // # Invariants
 //
 //   - Segments, blocks and versions never change. So readers take no lock, and a view is a pointer.
-//   - A manifest is written only once every segment that it names is durable, and a segment is deleted only
+//   - A manifest is put in force only once every segment that it names is durable (unsynced.go),
+//     and a segment is deleted only
 //     once a manifest without it is. So a crash leaves one version whole, and perhaps files that nothing names.
 //   - A segment's count of live bytes is exactly what the version's pages can reach in it.
 //   - Nothing that is read from a file is used before its checksum has been checked.

@@ -30,6 +30,7 @@ type draft struct {
 	values, bases, deltas *stream
 	created, emptied      []uint64 // segments
 	written               int      // bytes
+	unsynced              unsynced
 	// replaced are the blocks that the next version will not have.
 	replaced []*handle
 	// damaged are the segments with a value that was given as damaged.
@@ -97,6 +98,16 @@ func (d *draft) endSegment(s *stream) {
 		d.list(s)
 		d.seal(s, false)
 	}
+	if d.unsynced.bytes >= mostUnsyncedBytes {
+		d.sync()
+	}
+}
+
+// sync makes the contents of the segments that have ended durable.
+func (d *draft) sync() {
+	if d.err == nil {
+		d.err = d.unsynced.sync(d.space.store.fs)
+	}
 }
 
 // list counts all of a segment as live, since a draft writes each key only once.
@@ -116,8 +127,11 @@ func (d *draft) seal(s *stream, withRoot bool) {
 	if s.mirrored {
 		footer = d.footer(s.segment, withRoot)
 	}
-	d.err = s.end(footer)
-	if d.err != nil {
+	ended, err := s.end(footer)
+	d.unsynced.files = append(d.unsynced.files, ended...)
+	d.unsynced.bytes += s.size * len(ended)
+	if err != nil {
+		d.err = err
 		return
 	}
 	listed := d.next.segments[s.segment]
@@ -284,7 +298,7 @@ func (d *draft) separateBases() {
 	d.baseSection = section
 }
 
-// finish makes the contents of the new segments durable, and the version ready to commit.
+// finish makes the version ready to commit. Only the segment with the root has yet to be synced.
 func (d *draft) finish() error {
 	d.endPage()
 	last := d.lastStream()
@@ -293,6 +307,7 @@ func (d *draft) finish() error {
 			d.endSegment(s)
 		}
 	}
+	d.sync()
 	for number, s := range d.next.segments {
 		if s.live == 0 {
 			d.emptied = append(d.emptied, number)
@@ -332,6 +347,7 @@ func (d *draft) discard() (err error) {
 			_ = s.close() // its contents no longer matter
 		}
 	}
+	_ = d.unsynced.close() // nor do theirs
 	for _, number := range d.created {
 		if file := d.next.segments[number].file; file != nil {
 			_ = file.Close() // it was only read
@@ -364,7 +380,11 @@ func (b *Builder) SetDamaged(damage *engine.Damage) {
 }
 
 // Finish comes before Replace.
-func (b *Builder) Finish() error { return b.finish() }
+func (b *Builder) Finish() error {
+	b.check(b.finish())
+	b.sync()
+	return b.err
+}
 
 // Pause ends a run of calls to Set, and returns the first error so far.
 func (b *Builder) Pause() error { return b.err }

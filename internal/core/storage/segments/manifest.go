@@ -51,22 +51,19 @@ func (s *Space) segmentPath(number uint64) string {
 }
 
 // stageManifest does all that takes room, and changes nothing that the next start would find.
-func (s *Space) stageManifest(v *version) error {
-	if v.empty() {
-		return nil
+func (s *Space) stageManifest(d *draft) error {
+	files := s.store.fs
+	if d.next.empty() {
+		return d.unsynced.close()
 	}
 	// A power loss could otherwise keep the manifest's new name and lose the new segments' names.
-	if err := durable.SyncFolder(s.store.fs, s.store.dir); err != nil {
-		return err
-	}
-	manifest := v.encode()
+	calls := []func() error{func() error { return durable.SyncFolder(files, s.store.dir) }}
+	manifest := d.next.encode()
 	for _, path := range s.manifestPaths() {
 		s.store.written.Add(uint64(len(manifest)))
-		if err := durable.Stage(s.store.fs, path, manifest); err != nil {
-			return err
-		}
+		calls = append(calls, func() error { return durable.Stage(files, path, manifest) })
 	}
-	return nil
+	return d.unsynced.sync(files, calls...)
 }
 
 // switchManifest makes a version that has been staged the one that the next start will find.

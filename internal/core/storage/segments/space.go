@@ -136,7 +136,7 @@ func (s *Space) conclude(d *draft) error {
 func (s *Space) commit(d *draft) error {
 	// A compaction that finds the disk full is tried again every second. If each left its segments behind, they
 	// would take all the room that an operator frees.
-	if err := s.stageManifest(d.next); err != nil {
+	if err := s.stageManifest(d); err != nil {
 		return errors.Join(err, d.discard())
 	}
 	// Even if this fails, the disk may have the new manifest. So only the next start can tell whether the new

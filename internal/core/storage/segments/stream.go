@@ -93,33 +93,19 @@ func (s *stream) flush() error {
 // checksum is of all that has been appended to the segment.
 func (s *stream) checksum() uint32 { return crc32.Update(s.sum, castagnoli, s.buffer) }
 
-// end adds a footer, if there is one, and makes the segment's contents durable, but not yet its name.
-func (s *stream) end(footer []byte) error {
-	err := s.write(footer)
+// end adds a footer, if there is one, and hands over the segment's files.
+func (s *stream) end(footer []byte) (ended []unsyncedFile, err error) {
+	err = s.write(footer)
 	if err == nil {
 		err = s.flush()
 	}
-	for _, file := range s.files {
-		if err == nil {
-			err = file.SyncData()
-		}
+	nearlyAllCold := s.coldBytes > s.size/8*7 && !s.mirrored
+	for i, file := range s.files {
+		isMirror := i > 0
+		ended = append(ended, unsyncedFile{File: file, unread: isMirror || nearlyAllCold})
 	}
-	s.evictUnread()
-	return errors.Join(err, s.close())
-}
-
-// evictUnread leaves the kernel's cache to the files that will be read: never a mirror, nor a segment that is nearly
-// all cold.
-func (s *stream) evictUnread() {
-	unread := s.files[1:]
-	if s.coldBytes > s.size/8*7 && !s.mirrored {
-		unread = s.files
-	}
-	for _, file := range unread {
-		if cached, can := file.(vfs.Evicter); can {
-			cached.Evict()
-		}
-	}
+	s.files = nil
+	return ended, errors.Join(err, s.close())
 }
 
 func (s *stream) close() (err error) {
