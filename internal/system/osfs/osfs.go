@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"os"
 	"sync"
+	"tidewell.dev/homeport/internal/lab"
 
 	"golang.org/x/sys/unix"
 
@@ -92,6 +93,12 @@ func (FS) Gatherer() vfs.Gatherer { return nil }
 
 func (FS) Together(calls ...func() error) error {
 	errs := make([]error, len(calls))
+	if lab.On("serial") {
+		for i, call := range calls {
+			errs[i] = call()
+		}
+		return errors.Join(errs...)
+	}
 	var all sync.WaitGroup
 	for i, call := range calls {
 		all.Go(func() { errs[i] = call() })
