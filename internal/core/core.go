@@ -53,7 +53,7 @@ type Config struct {
 	VouchAfter  time.Duration
 
 	TenantCacheBytes, HandoverBytes int
-	MoreHotBytes                    int64
+	MoreHotBytes, LeastScaleBytes   int64
 
 	Founders, Remote []string
 	Zone, GRPC, HTTP string
@@ -149,7 +149,8 @@ func Start(m machine.Machine, c Config) (*Core, error) {
 	host, err := replica.Open(m, replica.Config{
 		FS: c.FS, Dir: c.Dir, Cluster: c.Cluster, Shards: c.Shards, MemoryBytes: c.MemoryBytes, JobBytes: c.HandoverBytes,
 		Resolve: d.Resolve, Handicap: handicap, Watermark: c.Watermark, VouchAfter: c.VouchAfter, NewJob: c.NewJob,
-		MoreHotBytes: c.MoreHotBytes, NewestLevel: c.NewestLevel, AtLevel: c.AtLevel, NeedsSteadyLead: r.NeedsSteadyLead,
+		MoreHotBytes: c.MoreHotBytes, LeastScaleBytes: c.LeastScaleBytes,
+		NewestLevel: c.NewestLevel, AtLevel: c.AtLevel, NeedsSteadyLead: r.NeedsSteadyLead,
 		ReadsQueue:     c.ReadsQueue,
 		RemoteReplicas: link.RemoteReplicas, Recall: rebuild.Recall, Unsent: link.Unsent,
 		Rebuild: rebuild.FromProposals, Scavenge: rebuild.Scavenge, Splice: rebuild.Splice, Adjoins: rebuild.Adjoins,

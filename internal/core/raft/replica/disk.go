@@ -50,7 +50,7 @@ func (h *Host) openDisk() (replicas []storedReplica, err error) {
 		return nil, err
 	}
 	h.announceLevel()
-	h.reserve, err = folder.ReleaseReserve(h.folder, c.MemoryBytes)
+	h.reserve, err = folder.ReleaseReserve(h.folder, c.scaleBytes())
 	if err == nil {
 		replicas, err = h.openReplicas()
 	}
@@ -71,7 +71,7 @@ func (h *Host) openReplicas() ([]storedReplica, error) {
 	if err := errors.Join(h.findUnfiled(), h.findKeptFiles(unindexedFolder), h.findKeptFiles(preservedFolder)); err != nil {
 		return nil, err
 	}
-	store, logs, err := openLogStore(f.FS, f.Path(folder.Log), segmentBytes(h.config.MemoryBytes), h.m.Random, h.m.Log())
+	store, logs, err := openLogStore(f.FS, f.Path(folder.Log), segmentBytes(h.config.scaleBytes()), h.m.Random, h.m.Log())
 	if err != nil {
 		return nil, err
 	}

@@ -40,6 +40,8 @@ type Config struct {
 	NewJob func() (rest func())
 	// MemoryBytes is for the engine and for unsaved changes. The log's length is in proportion to it.
 	MemoryBytes int64
+	// LeastScaleBytes gives a node with less than that the checkpoints and the log of one that has so much.
+	LeastScaleBytes int64
 	// MoreHotBytes is what the store's table of hot values gets beyond its part of that.
 	MoreHotBytes int64
 	// JobBytes, unless zero, is the memory for applying entries that need much of it (largejobs.go).
