@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"math"
 	"sync/atomic"
+	"tidewell.dev/homeport/internal/lab"
 	"time"
 
 	"tidewell.dev/homeport/internal/certs"
@@ -89,6 +90,7 @@ func Run(ctx context.Context, c Config) (err error) {
 		return err
 	}
 	n.core.Store(running)
+	n.registry.MustRegister(lab.Counters)
 	n.registry.MustRegister(&gauges{process: p, core: running, keys: n.keys})
 	err = n.serve(ctx, running, p.YieldToLoop)
 	p.Close(func() { err = errors.Join(err, running.Close()) })

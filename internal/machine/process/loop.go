@@ -4,6 +4,7 @@ import (
 	"math"
 	"runtime"
 	"sync"
+	"tidewell.dev/homeport/internal/lab"
 	"time"
 
 	"tidewell.dev/homeport/internal/machine"
@@ -129,6 +130,7 @@ func (l *loop) run() {
 			now = clock.Now()
 		}
 		l.metrics.turns.Observe(now.Sub(began).Seconds())
+		lab.Slow("loop3", now.Sub(began))
 		l.rest(now)
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"os"
 	"strings"
 	"sync"
+	"tidewell.dev/homeport/internal/lab"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -97,7 +98,9 @@ func (f *file) WriteAt(p []byte, offset int64) (int, error) {
 
 	written, err := fs.queue.write(f.direct, blocks, start)
 	if !written && err == nil {
+		grown := lab.Time("grow")
 		err = f.writeWaiting(blocks, start)
+		grown()
 	}
 	if err != nil {
 		return 0, err

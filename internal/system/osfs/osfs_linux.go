@@ -3,14 +3,25 @@ package osfs
 import (
 	"errors"
 	"os"
+	"tidewell.dev/homeport/internal/lab"
 
 	"golang.org/x/sys/unix"
 )
 
 // SyncData implements vfs.File, as do the methods below.
-func (f File) SyncData() error { return waitFor(unix.SYS_FDATASYNC, f.Fd(), 0, 0, 0) }
+func (f File) SyncData() error {
+	if lab.On("nosync") {
+		return nil
+	}
+	defer lab.Time("fsync")()
+	return waitFor(unix.SYS_FDATASYNC, f.Fd(), 0, 0, 0)
+}
 
 func (f File) Sync() error {
+	if lab.On("nosync") {
+		return nil
+	}
+	defer lab.Time("fsync")()
 	err := waitFor(unix.SYS_FSYNC, f.Fd(), 0, 0, 0)
 	if err != nil {
 		return &os.PathError{Op: "sync", Path: f.Name(), Err: err}
@@ -20,6 +31,10 @@ func (f File) Sync() error {
 
 // WriteBack trusts sync_file_range only on ext4. Some other file systems accept the call and do nothing.
 func (f File) WriteBack(length int64) error {
+	if lab.On("nosync") {
+		return nil
+	}
+	defer lab.Time("wb")()
 	var disk unix.Statfs_t
 	if unix.Fstatfs(int(f.Fd()), &disk) == nil && disk.Type == unix.EXT4_SUPER_MAGIC {
 		const flags = unix.SYNC_FILE_RANGE_WAIT_BEFORE | unix.SYNC_FILE_RANGE_WRITE

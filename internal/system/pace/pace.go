@@ -7,6 +7,7 @@ package pace
 
 import (
 	"runtime"
+	"tidewell.dev/homeport/internal/lab"
 	"time"
 
 	"tidewell.dev/homeport/internal/system/threads"
@@ -40,7 +41,11 @@ func (debt Debt) NewJob() (rest func()) {
 			// A long gap was spent waiting for the disk or a core, not working.
 			owed += time.Duration(float64(min(worked, 2*stint)) * (1/debt.share() - 1))
 			began := time.Now()
+			if lab.On("norest") {
+				owed = 0
+			}
 			time.Sleep(owed)
+			lab.Add("rest", 1000*time.Since(began).Seconds())
 			rested = time.Now()
 			owed = max(owed-rested.Sub(began), -4*stint)
 		}

@@ -13,6 +13,7 @@ import (
 	"context"
 	"math"
 	"runtime"
+	"tidewell.dev/homeport/internal/lab"
 	"time"
 
 	"tidewell.dev/homeport/internal/system/usage"
@@ -63,7 +64,14 @@ func Govern(ctx context.Context, least int, resize func(processors int)) {
 				resize(Limit())
 			}
 		}
-		if collector.mayRun() {
+		lab.Add("thr", float64(runtime.GOMAXPROCS(0))/2)
+		lab.Slow("late", took-period)
+		was := collector.cycles
+		mayRun := collector.mayRun()
+		lab.Add("gc", 10*float64(collector.cycles-was))
+		if n := lab.Get("threads"); n > 0 {
+			runtime.GOMAXPROCS(int(n))
+		} else if mayRun {
 			runtime.GOMAXPROCS(max(g.threads, min(2, g.most)))
 		} else {
 			runtime.GOMAXPROCS(g.threads)

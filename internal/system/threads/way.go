@@ -4,6 +4,7 @@ import (
 	"runtime"
 	"runtime/metrics"
 	"sync"
+	"tidewell.dev/homeport/internal/lab"
 	"time"
 
 	"tidewell.dev/homeport/internal/system/quiet"
@@ -22,6 +23,9 @@ var way sync.Mutex
 
 // GiveWay lets all that is ready run first, and all that has arrived. It returns at once if some thread is idle.
 func GiveWay() {
+	if lab.On("noway") {
+		return
+	}
 	running := [1]metrics.Sample{{Name: "/sched/goroutines/running:goroutines"}}
 	metrics.Read(running[:])
 	if int(running[0].Value.Uint64()) < runtime.GOMAXPROCS(0) {

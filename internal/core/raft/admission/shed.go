@@ -2,6 +2,7 @@ package admission
 
 import (
 	"slices"
+	"tidewell.dev/homeport/internal/lab"
 	"time"
 
 	"github.com/gammazero/deque"
@@ -47,6 +48,16 @@ func (w *writes) shedLate(t *tenant) {
 	for now := w.control.m.Now(); len(t.waiting) > 0; {
 		if next := &t.waiting[0]; now < next.deadline && now.Sub(next.asked) < w.timeoutOf(w.waitingBy[t.credential]) {
 			return
+		}
+		switch {
+		case w.held(t, t.waiting[0]):
+			lab.Add("shedHeld", 1)
+		case t.fits():
+			lab.Add("shedFits", 1)
+		case w.control.strained:
+			lab.Add("shedStrained", 1)
+		default:
+			lab.Add("shedExcess", 1)
 		}
 		w.take(t).Shed()
 	}

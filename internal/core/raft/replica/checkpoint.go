@@ -3,6 +3,7 @@ package replica
 import (
 	"cmp"
 	"slices"
+	"tidewell.dev/homeport/internal/lab"
 
 	"tidewell.dev/homeport/internal/codec"
 	"tidewell.dev/homeport/internal/core/raft/replica/replicapb"
@@ -48,6 +49,9 @@ type checkpointer struct {
 // written for each change. A small node needs its memory for the index. A larger one gives checkpoints a third of what
 // it has beyond that, up to about where cutting the log back would call for them anyway (retire.go).
 func unsavedShare(memoryBytes int64) int {
+	if mb := lab.Get("share"); mb > 0 {
+		return int(mb) << 20
+	}
 	return int(min(max(memoryBytes/16, (memoryBytes-512<<20)/3), 160<<20))
 }
 
@@ -147,7 +151,7 @@ func (cp *checkpointer) awaitsCheckpoints() bool {
 // saveLargest keeps what is unsaved within its share of memory, and lets the shards that were held for it go on.
 func (h *Host) saveLargest() {
 	share := h.config.unsavedShare()
-	if h.saves < mostSaves && h.store.Unsaved() > share+h.saves*share/mostSaves {
+	if !lab.On("nosave") && h.saves < mostSaves && h.store.Unsaved() > share+h.saves*share/mostSaves {
 		g := slices.MaxFunc(h.sorted, func(a, b *Group) int {
 			return cmp.Compare(a.checkpointer.due(), b.checkpointer.due())
 		})

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"slices"
+	"tidewell.dev/homeport/internal/lab"
 
 	"tidewell.dev/homeport/internal/core/storage/engine"
 	"tidewell.dev/homeport/internal/vfs"
@@ -84,6 +85,7 @@ func (h *Host) probeDisk() {
 		}
 		h.probing, p.Stalled = false, h.Health().Hung
 		h.pressure.Store(&p)
+		lab.Add("debt", float64(stats.Debt))
 		h.liveBytes = stats.LiveBytes
 		if stats.CompactionDue && !h.compacting {
 			h.compact()
@@ -93,6 +95,9 @@ func (h *Host) probeDisk() {
 
 // compact has the store reclaim room, a step at a time, until it has no more to do.
 func (h *Host) compact() {
+	if lab.On("nosave") {
+		return
+	}
 	h.compacting = true
 	var more bool
 	h.offLoop(func() (err error) {

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"slices"
+	"tidewell.dev/homeport/internal/lab"
 
 	"tidewell.dev/homeport/internal/core/raft/wal"
 )
@@ -25,7 +26,7 @@ func (h *Host) retireSegments() {
 	if purged := h.logs.PurgedThrough(); h.logs.FirstSegment() <= purged && purged < h.logs.Written().Segment {
 		surplus, due = max(surplus, purged), true
 	}
-	if !due || h.retiring {
+	if !due || h.retiring || lab.On("nosave") {
 		return
 	}
 	through := surplus
@@ -51,7 +52,9 @@ func (h *Host) retireSegments() {
 		h.logs.Fresh = 0
 	}
 
+	retired := lab.Time("retire")
 	h.awaitSaved(h.sorted, func() {
+		retired()
 		h.retiring = false
 		if slices.ContainsFunc(h.sorted, func(g *Group) bool { return g.checkpointer.needsOldEntries(through) }) {
 			return

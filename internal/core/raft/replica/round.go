@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"tidewell.dev/homeport/internal/lab"
 	"time"
 
 	"tidewell.dev/homeport/internal/machine"
@@ -30,6 +31,9 @@ const (
 )
 
 func (h *Host) roundTime() time.Duration {
+	if us := lab.Get("round"); us > 0 {
+		return time.Duration(us) * time.Microsecond
+	}
 	return max(shortestRound, min(h.commitTime*3/4, machine.Gap(unitRound, 1, h.m.Spare())))
 }
 
@@ -86,7 +90,7 @@ func (h *Host) roundWhenDue() {
 // roundDue returns when to look again, if the next round may not begin now.
 func (h *Host) roundDue(now machine.Instant) machine.Instant {
 	due := h.rounds.last.Add(h.roundTime())
-	if due <= now && h.syncer.busySince != 0 {
+	if due <= now && !lab.On("nowait") && h.syncer.busySince != 0 {
 		return h.syncer.began.Add(h.lateAfter())
 	}
 	return due

@@ -3,6 +3,7 @@ package replica
 import (
 	"math"
 	"slices"
+	"tidewell.dev/homeport/internal/lab"
 	"time"
 
 	"github.com/gammazero/deque"
@@ -78,7 +79,7 @@ func (l *leadership) partnerOf(p *peer) *peer {
 
 // canSpare reports whether a message is an append of proposals to the group's standby.
 func (rep *replicator) canSpare(to *peer, m *raftpb.Message) bool {
-	if m.GetType() != raftpb.MsgApp || rep.lead == nil || rep.lead.successor != nil {
+	if lab.On("nostandby") || m.GetType() != raftpb.MsgApp || rep.lead == nil || rep.lead.successor != nil {
 		return false
 	}
 	other := rep.lead.partnerOf(to)

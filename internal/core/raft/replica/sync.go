@@ -3,6 +3,7 @@ package replica
 import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
+	"tidewell.dev/homeport/internal/lab"
 
 	"tidewell.dev/homeport/internal/machine"
 )
@@ -106,6 +107,9 @@ func (s *syncer) start() {
 		turnaround := h.m.Now().Sub(began)
 		h.judge.Synced(ended.Sub(began), turnaround)
 		h.m.ObserveSync(turnaround)
+		lab.Slow("sync3", ended.Sub(began))
+		lab.Add("log#", 1)
+		lab.Add("log", 1000*ended.Sub(began).Seconds())
 		s.release()
 		h.roundWhenDue()
 		h.turnSoon()

@@ -3,6 +3,7 @@ package replica
 import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
+	"tidewell.dev/homeport/internal/lab"
 
 	"tidewell.dev/homeport/internal/core/raft/wal"
 )
@@ -45,6 +46,10 @@ func (h *Host) turnSoon() {
 func (h *Host) turn() {
 	if h.closed {
 		return
+	}
+	lab.Add("turn#", 1)
+	if h.checkpointsBehind() {
+		lab.Add("behind#", 1)
 	}
 	for i := 0; i < len(h.touched); i++ { //nolint:intrange // collecting one group may touch another
 		h.touched[i].pipeline.collect()

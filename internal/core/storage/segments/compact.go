@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 	"syscall"
+	"tidewell.dev/homeport/internal/lab"
 
 	"tidewell.dev/homeport/internal/core/storage/engine"
 	"tidewell.dev/homeport/internal/system/cpucache"
@@ -91,6 +92,7 @@ func (s *Space) tidy() (sweeping bool) {
 func (s *Space) compact(c conditions) error {
 	s.changing.Lock()
 	defer s.changing.Unlock()
+	defer lab.Time("compact")()
 	from, sw := s.current.Load(), s.sweep
 	s.sweep = nil
 	if sw == nil {

@@ -3,6 +3,7 @@ package segments
 import (
 	"bytes"
 	"slices"
+	"tidewell.dev/homeport/internal/lab"
 
 	"tidewell.dev/homeport/internal/core/storage/engine"
 	"tidewell.dev/homeport/internal/system/cpucache"
@@ -25,7 +26,11 @@ type checkpoint struct {
 
 // Save makes changes atomically and durably.
 func (s *Space) Save(changes engine.Changes) error {
+	locked := lab.Time("lock")
 	s.changing.Lock()
+	locked()
+	defer lab.Time("save")()
+	lab.Add("saveKB", float64(changes.Bytes)/1024)
 	defer s.changing.Unlock()
 	return s.save(changes)
 }
