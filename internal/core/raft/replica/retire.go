@@ -7,7 +7,12 @@ import (
 	"tidewell.dev/homeport/internal/core/raft/wal"
 )
 
-func segmentBytes(memoryBytes int64) uint32 { return uint32(min(max(memoryBytes/32, 1<<10), 32<<20)) }
+func segmentBytes(memoryBytes int64) uint32 {
+	if mb := lab.Get("seg"); mb > 0 {
+		return uint32(mb) << 20
+	}
+	return uint32(min(max(memoryBytes/32, 1<<10), 32<<20))
+}
 
 // retireSegments truncates all logs at once, by giving up the oldest segments. It spares those that followers need, as
 // far as it can afford to (retain.go). An entry may go once it is applied and a checkpoint has saved that; one that is

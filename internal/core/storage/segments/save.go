@@ -40,7 +40,7 @@ func (s *Space) save(changes engine.Changes) error {
 	if from.unreadable != nil {
 		return from.unreadable
 	}
-	c := checkpoint{draft: newDraft(from, changes.Bytes < large, s.store.NewJob()), from: from, dropped: changes.Dropped}
+	c := checkpoint{draft: newDraft(from, changes.Bytes < max(large, int(lab.Get("small"))<<10), s.store.NewJob()), from: from, dropped: changes.Dropped}
 
 	c.wasFlagged = c.flagged
 
