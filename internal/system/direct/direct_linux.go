@@ -8,6 +8,7 @@ import (
 	"strings"
 	"sync"
 	"tidewell.dev/homeport/internal/lab"
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -82,6 +83,11 @@ func (f *file) WriteAt(p []byte, offset int64) (int, error) {
 	defer fs.mutex.Unlock()
 	if len(p) == 0 {
 		return 0, nil
+	}
+	if us := lab.Get("fakelog"); us > 0 {
+		fs.last = nil
+		time.Sleep(time.Duration(us) * time.Microsecond)
+		return f.File.WriteAt(p, offset)
 	}
 	start, head := offset&^(blockBytes-1), int(offset%blockBytes)
 	blocks := fs.room((head + len(p) + blockBytes - 1) &^ (blockBytes - 1))
