@@ -35,6 +35,9 @@ func lab(ctx context.Context, t traffic, rate float64) (text string, err error) 
 		usages := make([][]nodeUsage, len(settings))
 		report, err := c.offer(ctx, phases, func() {
 			at := time.Now()
+			defer func(began time.Time) {
+				os.WriteFile(file+".span", fmt.Appendln(nil, began.UnixMilli()/50+20, time.Now().UnixMilli()/50), 0o600)
+			}(at)
 			for i, s := range settings {
 				os.WriteFile(file, []byte(s), 0o600)
 				at = at.Add(time.Second)

@@ -90,6 +90,7 @@ func Run(ctx context.Context, c Config) (err error) {
 		return err
 	}
 	n.core.Store(running)
+	go lab.Trace(c.Name)
 	n.registry.MustRegister(lab.Counters)
 	n.registry.MustRegister(&gauges{process: p, core: running, keys: n.keys})
 	err = n.serve(ctx, running, p.YieldToLoop)
@@ -111,7 +112,7 @@ func (n *node) startCore(p *process.Process) (*core.Core, error) {
 		NewJob: pace.Debt(n.debt).NewJob, Dir: c.Data, Watermark: watermark,
 		MemoryBytes: int64(memory.Store(c.Memory)), PassedBytes: int(memory.Callers(c.Memory)),
 		TenantCacheBytes: int(memory.TenantCache(c.Memory)), HandoverBytes: int(memory.Handovers(c.Memory)),
-		MoreHotBytes: int64(memory.HotRecords(c.Memory)), LeastScaleBytes: int64(memory.LeastScale),
+		MoreHotBytes: int64(memory.HotRecords(c.Memory)), LeastScaleBytes: int64(memory.LeastScale) * int64(1+lab.Get("scale")),
 		Cluster: c.Cluster, Shards: c.Shards, Founders: c.Founders, Remote: c.Remote, Witness: c.Witness,
 		Zone: c.Zone, GRPC: c.GRPC, HTTP: url,
 		ReplaceAfter: c.ReplaceAfter, VouchAfter: c.VouchAfter, ManualFailover: c.ManualFailover,

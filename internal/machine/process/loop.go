@@ -114,7 +114,15 @@ func (l *loop) run() {
 	defer close(l.stopped)
 	defer l.alarm.Close()
 	defer l.expectAt(never)
+	pinned := false
 	for {
+		if want := lab.On("pin"); want != pinned {
+			if pinned = want; want {
+				runtime.LockOSThread()
+			} else {
+				runtime.UnlockOSThread()
+			}
+		}
 		began := clock.Now()
 		// The second pass is for what the first has put off, such as sending the answers that it made.
 		for range 2 {
@@ -131,6 +139,7 @@ func (l *loop) run() {
 		}
 		l.metrics.turns.Observe(now.Sub(began).Seconds())
 		lab.Slow("loop3", now.Sub(began))
+		lab.Most(&lab.MaxTurn, now.Sub(began))
 		l.rest(now)
 	}
 }

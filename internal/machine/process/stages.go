@@ -4,6 +4,7 @@ import (
 	"math"
 	"strconv"
 	"sync"
+	"tidewell.dev/homeport/internal/lab"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -59,6 +60,10 @@ func (s *stageTimes) ObserveWrite(t machine.Timeline) {
 	defer s.mutex.Unlock()
 	alike := &s.counts.byTotal[classOf(t.Total())]
 	alike.writes++
+	lab.Most(&lab.MaxWrite, t.Total())
+	if t.Total() > 11*time.Millisecond {
+		lab.SlowWrites.Add(1)
+	}
 	for stage := range machine.Stages {
 		alike.sums[stage] += t[stage]
 		if stage != machine.StageSync {

@@ -10,6 +10,7 @@ import (
 	"runtime/debug"
 	"runtime/metrics"
 	"strings"
+	"tidewell.dev/homeport/internal/lab"
 	"time"
 
 	"github.com/dustin/go-humanize"
@@ -109,6 +110,9 @@ func LeaveRoom(ctx context.Context, room Bytes) {
 	live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
 	for current := uint64(0); ; {
 		metrics.Read(live)
+		if mb := lab.Get("room"); mb > 0 {
+			room = Bytes(mb) << 20
+		}
 		// A change stops the world, so it is made only when the room is far off.
 		percent := max(100*uint64(room)/max(live[0].Value.Uint64(), 16<<20), 10)
 		if percent > current+current/2 || percent < current-current/4 {

@@ -109,6 +109,7 @@ func (s *syncer) start() {
 		h.m.ObserveSync(turnaround)
 		lab.Slow("sync3", ended.Sub(began))
 		lab.Add("log#", 1)
+		lab.Most(&lab.MaxSync, ended.Sub(began))
 		lab.Add("log", 1000*ended.Sub(began).Seconds())
 		s.release()
 		h.roundWhenDue()

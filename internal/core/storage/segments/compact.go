@@ -93,6 +93,8 @@ func (s *Space) compact(c conditions) error {
 	s.changing.Lock()
 	defer s.changing.Unlock()
 	defer lab.Time("compact")()
+	lab.Compacts.Add(1)
+	defer lab.Compacts.Add(-1)
 	from, sw := s.current.Load(), s.sweep
 	s.sweep = nil
 	if sw == nil {

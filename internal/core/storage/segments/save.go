@@ -29,6 +29,8 @@ func (s *Space) Save(changes engine.Changes) error {
 	locked := lab.Time("lock")
 	s.changing.Lock()
 	locked()
+	lab.Saves.Add(1)
+	defer lab.Saves.Add(-1)
 	defer lab.Time("save")()
 	lab.Add("saveKB", float64(changes.Bytes)/1024)
 	defer s.changing.Unlock()
