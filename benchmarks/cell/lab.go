@@ -14,6 +14,7 @@ import (
 
 var (
 	switches = flag.String("switches", "-", "settings to take in turn")
+	turns    = flag.Int("turns", 1, "how often")
 	show     = flag.String("show", "", "counters to print, or all")
 )
 
@@ -26,7 +27,17 @@ func lab(ctx context.Context, t traffic, rate float64) (text string, err error) 
 	file := fmt.Sprintf("%s/lab%d", os.TempDir(), *basePort)
 	os.Setenv("LAB", file)
 	os.WriteFile(file, []byte(os.Getenv("LAB0")), 0o600)
-	settings := strings.Fields(*switches)
+	settings := slices.Repeat(strings.Fields(*switches), *turns)
+	turnsOf := map[string][]string{}
+	defer func() {
+		if *turns > 1 {
+			text = ""
+			for _, s := range strings.Fields(*switches) {
+				text += fmt.Sprintf("\n%s %s", s, strings.Join(turnsOf[s], " "))
+			}
+		}
+	}()
+	var arms string
 	err = withCluster(ctx, *threads, func(c *cluster) error {
 		phases := []string{t.phase(rate, 2)}
 		for range settings {
@@ -40,6 +51,8 @@ func lab(ctx context.Context, t traffic, rate float64) (text string, err error) 
 			}(at)
 			for i, s := range settings {
 				os.WriteFile(file, []byte(s), 0o600)
+				arms += fmt.Sprintln(time.Now().UnixMilli()/50+3, s)
+				os.WriteFile(file+".arms", []byte(arms), 0o600)
 				at = at.Add(time.Second)
 				time.Sleep(time.Until(at) - 100*time.Millisecond)
 				at = at.Add(time.Duration(*seconds) * time.Second)
@@ -58,6 +71,7 @@ func lab(ctx context.Context, t traffic, rate float64) (text string, err error) 
 		for i, s := range settings {
 			p := report.Phases[2+2*i]
 			text += fmt.Sprintf("\n%s w%.1f/%.1f r%.1f c%.1f", s, p.WriteMs.P50, p.WriteMs.P99, p.ReadMs.P99, p.ServerCoresBusy)
+			turnsOf[s] = append(turnsOf[s], fmt.Sprintf("%.1f/%.0f/%.0f/%.1f", p.WriteMs.P50, p.WriteMs.P99, p.ReadMs.P99, p.ServerCoresBusy))
 			if p.FailedShare > 0 {
 				text += fmt.Sprintf(" MISS%.1f %.0fk", 100*p.FailedShare, served(p)/1000)
 			}

@@ -6,6 +6,8 @@ import (
 	"io"
 	"io/fs"
 	"os"
+	"strings"
+	"tidewell.dev/homeport/internal/lab"
 
 	"golang.org/x/sys/unix"
 
@@ -43,7 +45,13 @@ func (FS) Create(name string) (vfs.File, error) {
 func (FS) Open(name string) (vfs.File, error)          { return open(name, os.O_RDONLY) }
 func (FS) OpenDir(name string) (vfs.File, error)       { return open(name, os.O_RDONLY) }
 func (FS) OpenReadWrite(name string) (vfs.File, error) { return open(name, os.O_RDWR|os.O_CREATE) }
-func (FS) Remove(name string) error                    { return os.Remove(name) }
+func (FS) Remove(name string) error {
+	if lab.On("nounlink") && strings.Contains(name, ".seg") {
+		return nil
+	}
+	defer lab.Time("unlink")()
+	return os.Remove(name)
+}
 func (FS) RemoveAll(name string) error                 { return os.RemoveAll(name) }
 func (FS) Rename(from, to string) error                { return os.Rename(from, to) }
 func (FS) MkdirAll(dir string, mode fs.FileMode) error { return os.MkdirAll(dir, mode) }

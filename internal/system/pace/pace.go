@@ -29,6 +29,9 @@ type Debt func() int
 func (debt Debt) share() float64 {
 	// A node that runs Go on few threads has no more than those to share, whatever the machine has.
 	least := min(1, float64(min(threads.Limit(), runtime.GOMAXPROCS(0)))/leastShare)
+	if p := lab.Get("pace"); p > 0 {
+		least = p
+	}
 	return least + (1-least)*float64(min(debt(), debtToHurry))/debtToHurry
 }
 

@@ -71,6 +71,8 @@ func Govern(ctx context.Context, least int, resize func(processors int)) {
 		lab.Add("gc", 10*float64(collector.cycles-was))
 		if n := lab.Get("threads"); n > 0 {
 			runtime.GOMAXPROCS(int(n))
+		} else if Spare() >= 2 && (lab.On("head") && g.threads > 1 || lab.On("gcthr") && mayRun) {
+			runtime.GOMAXPROCS(min(g.threads+int(max(lab.Get("head"), lab.Get("gcthr"))), g.most))
 		} else if mayRun {
 			runtime.GOMAXPROCS(max(g.threads, min(2, g.most)))
 		} else {

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"hash/crc32"
 	"sync"
+	"tidewell.dev/homeport/internal/lab"
 
 	"tidewell.dev/homeport/internal/core/storage/engine"
 	"tidewell.dev/homeport/internal/vfs"
@@ -80,7 +81,7 @@ func (s *stream) flush() error {
 	for _, file := range s.files {
 		s.space.store.written.Add(uint64(len(stride)))
 		_, err := file.Write(stride)
-		if err == nil && s.size%writeBackBytes == 0 {
+		if err == nil && (s.size%writeBackBytes == 0 || lab.On("wb")) {
 			err = file.WriteBack(int64(s.size))
 		}
 		if err != nil {
