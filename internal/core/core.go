@@ -54,6 +54,7 @@ type Config struct {
 
 	TenantCacheBytes, HandoverBytes int
 	MoreHotBytes                    int64
+	LeastUnsavedBytes               int
 
 	Founders, Remote []string
 	Zone, GRPC, HTTP string
@@ -150,7 +151,8 @@ func Start(m machine.Machine, c Config) (*Core, error) {
 	host, err := replica.Open(m, replica.Config{
 		FS: c.FS, Dir: c.Dir, Cluster: c.Cluster, Shards: c.Shards, MemoryBytes: c.MemoryBytes, JobBytes: c.HandoverBytes,
 		Resolve: d.Resolve, Handicap: handicap, Watermark: c.Watermark, VouchAfter: c.VouchAfter, NewJob: c.NewJob,
-		MoreHotBytes: c.MoreHotBytes, NewestLevel: c.NewestLevel, AtLevel: c.AtLevel, NeedsSteadyLead: r.NeedsSteadyLead,
+		MoreHotBytes: c.MoreHotBytes, LeastUnsavedBytes: c.LeastUnsavedBytes,
+		NewestLevel: c.NewestLevel, AtLevel: c.AtLevel, NeedsSteadyLead: r.NeedsSteadyLead,
 		ReadsQueue:     c.ReadsQueue,
 		RemoteReplicas: link.RemoteReplicas, Recall: rebuild.Recall, Unsent: link.Unsent,
 		Rebuild: rebuild.FromProposals, Scavenge: rebuild.Scavenge, Splice: rebuild.Splice, Adjoins: rebuild.Adjoins,

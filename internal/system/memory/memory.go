@@ -22,6 +22,10 @@ type Bytes uint64
 const (
 	// LeastBudget is the smallest budget that a node can keep to.
 	LeastBudget Bytes = 256 << 20
+	// LeastUnsaved is how much a node of any budget changes before it makes a checkpoint. Each takes six syncs or more,
+	// however little it saves, so smaller ones would keep the disk busy with those alone. What that needs beyond [Store]
+	// comes out of the room for garbage. See journal/decisions/the-least-checkpoint.md.
+	LeastUnsaved Bytes = 6 << 20
 	// However small its budget, a node needs programBytes for its own code,
 	// and workingBytes for its shards and for the messages and answers of a re-seed or a catch-up.
 	programBytes = 48 << 20

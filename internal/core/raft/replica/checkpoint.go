@@ -51,6 +51,8 @@ func unsavedShare(memoryBytes int64) int {
 	return int(min(max(memoryBytes/16, (memoryBytes-512<<20)/3), 160<<20))
 }
 
+func (c *Config) unsavedShare() int { return max(unsavedShare(c.MemoryBytes), c.LeastUnsavedBytes) }
+
 // checkpoint is where a replica's last one was made.
 type checkpoint struct {
 	applied *replicapb.Applied
@@ -128,7 +130,7 @@ func (cp *checkpointer) awaitsRoom() bool { return cp.retryAt != 0 }
 
 // checkpointsBehind reports whether what is unsaved has all the memory that it may.
 func (h *Host) checkpointsBehind() bool {
-	return h.store.Unsaved() > mostUnsavedShares*unsavedShare(h.config.MemoryBytes)
+	return h.store.Unsaved() > mostUnsavedShares*h.config.unsavedShare()
 }
 
 // awaitsCheckpoints reports whether the group may apply nothing until memory is freed. One that has little of that
@@ -136,12 +138,12 @@ func (h *Host) checkpointsBehind() bool {
 func (cp *checkpointer) awaitsCheckpoints() bool {
 	h := cp.host
 	return cp.id != DirectoryGroup && h.checkpointsBehind() &&
-		cp.keys.Unsaved() > unsavedShare(h.config.MemoryBytes)/len(h.sorted)
+		cp.keys.Unsaved() > h.config.unsavedShare()/len(h.sorted)
 }
 
 // saveLargest keeps what is unsaved within its share of memory, and lets the shards that were held for it go on.
 func (h *Host) saveLargest() {
-	share := unsavedShare(h.config.MemoryBytes)
+	share := h.config.unsavedShare()
 	if h.saves < mostSaves && h.store.Unsaved() > share+h.saves*share/mostSaves {
 		g := slices.MaxFunc(h.sorted, func(a, b *Group) int {
 			return cmp.Compare(a.checkpointer.due(), b.checkpointer.due())

@@ -44,7 +44,7 @@ func TestAGroupIsHeldWhileCheckpointsAreBehind(t *testing.T) {
 	c := running(t, 3, 1)
 	slow := c.node("c")
 	slow.syncTime = time.Hour
-	g, most := slow.lists[0].group, mostUnsavedShares*unsavedShare(slow.host.config.MemoryBytes)
+	g, most := slow.lists[0].group, mostUnsavedShares*slow.host.config.unsavedShare()
 	const mostForAValue = 300
 	for range most / 20 {
 		c.write(1)

@@ -50,7 +50,7 @@ func (h *Host) openDisk() (replicas []storedReplica, err error) {
 		return nil, err
 	}
 	h.announceLevel()
-	h.reserve, err = folder.ReleaseReserve(h.folder, c.MemoryBytes)
+	h.reserve, err = folder.ReleaseReserve(h.folder, max(c.MemoryBytes/4, int64(mostUnsavedShares*c.LeastUnsavedBytes)))
 	if err == nil {
 		replicas, err = h.openReplicas()
 	}

@@ -40,6 +40,8 @@ type Config struct {
 	NewJob func() (rest func())
 	// MemoryBytes is for the engine and for unsaved changes. The log's length is in proportion to it.
 	MemoryBytes int64
+	// LeastUnsavedBytes is the least share for unsaved changes, even if that is more than their part of MemoryBytes.
+	LeastUnsavedBytes int
 	// MoreHotBytes is what the store's table of hot values gets beyond its part of that.
 	MoreHotBytes int64
 	// JobBytes, unless zero, is the memory for applying entries that need much of it (largejobs.go).

@@ -37,7 +37,7 @@ func (ap *applier) reservation() int {
 // written stays in memory until a checkpoint, so it counts too, as far as awaitsCheckpoints does not allow for it.
 func (ap *applier) awaitsLargeJobs() bool {
 	h := ap.host
-	written := max(0, h.store.Unsaved()-mostUnsavedShares*unsavedShare(h.config.MemoryBytes))
+	written := max(0, h.store.Unsaved()-mostUnsavedShares*h.config.unsavedShare())
 	return ap.reservation() > 0 && h.reservedBytes+written >= h.config.JobBytes/2
 }
 

@@ -92,7 +92,7 @@ func (ap *applier) applyInTime() {
 // lacksRoomForLumps reports whether memory or the disk is short. Both are judged by what has been applied, and only
 // between jobs, so those must then be prompt and small.
 func (h *Host) lacksRoomForLumps() bool {
-	return h.store.Unsaved() > mostUnsavedShares/2*unsavedShare(h.config.MemoryBytes) || h.shortOfRoom()
+	return h.store.Unsaved() > mostUnsavedShares/2*h.config.unsavedShare() || h.shortOfRoom()
 }
 
 // notice ends the lump on any message from a leader but an append of new entries, which is all that it sends meanwhile.

@@ -37,7 +37,7 @@ const greatestDebt = 16
 func (h *Host) Pressure() Pressure {
 	p := *h.pressure.Load()
 	// Memory fills too fast to be looked at once a second. At twice its share, checkpoints are as far behind as can be.
-	share := unsavedShare(h.config.MemoryBytes)
+	share := h.config.unsavedShare()
 	p.Debt += max(0, h.store.Unsaved()-share) * greatestDebt / share
 	p.RejoinBytes = uint64(h.reservedRoom.Load())
 	return p

@@ -19,8 +19,8 @@ const hotShare = 3
 func openStore(
 	m machine.Machine, f *folder.Folder, c Config, saved []engine.SpaceID, secret uint64, spare func() int64,
 ) (*storage.Store, error) {
-	unsaved := int64(unsavedShare(c.MemoryBytes))
-	resident := c.MemoryBytes - 2*unsaved
+	unsaved := int64(c.unsavedShare())
+	resident := c.MemoryBytes - 2*int64(unsavedShare(c.MemoryBytes))
 	e, err := segments.Open(engine.Config{
 		FS: f.FS, Dir: f.Path(folder.Store), MemoryBytes: resident, HotBytes: resident / hotShare, UnsavedBytes: unsaved,
 		NewJob: c.NewJob, Wall: m.Wall, Log: m.Log(), Saved: saved, Secret: secret, Spare: spare,

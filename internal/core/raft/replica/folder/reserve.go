@@ -29,10 +29,9 @@ type Reserve struct {
 	Held   uint64
 }
 
-// ReleaseReserve frees the room that the last process held. What a start writes is in proportion to
-// the node's memory, and so is the next reserve.
-func ReleaseReserve(f *Folder, memoryBytes int64) (*Reserve, error) {
-	r := &Reserve{folder: f, Wanted: min(uint64(memoryBytes)/4, mostReserveBytes)}
+// ReleaseReserve frees the room that the last process held. It is told how much a start may write, for the next reserve.
+func ReleaseReserve(f *Folder, startBytes int64) (*Reserve, error) {
+	r := &Reserve{folder: f, Wanted: min(uint64(startBytes), mostReserveBytes)}
 	err := f.FS.Remove(f.Path(ReserveFile))
 	if errors.Is(err, fs.ErrNotExist) {
 		return r, nil
