@@ -37,6 +37,7 @@ var (
 	scale    = flag.Float64("scale", 1, "the share of the peak's rates to offer")
 	rate     = flag.Float64("rate", 0, "the requests a second of write, get and list (default: find the most)")
 	seconds  = flag.Int("seconds", 20, "how long to measure, after a warm-up")
+	warmUp   = flag.Int("warm-up", 0, "the least seconds of warm-up; a disk may stall for ten after a large load")
 	threads  = flag.Int("threads", 0, "the most threads of a node (default: as homeport local chooses)")
 	shards   = flag.Int("shards", 0, "the shards (default: as homeport local chooses)")
 	cores    = flag.String("cores", "", "the cores of each of the six nodes, such as \"0-1 2-3 4-5 6-7 8-9 10-11\"")

@@ -62,8 +62,8 @@ func (c *cluster) offer(ctx context.Context, phases []string, meanwhile func()) 
 func (c *cluster) measure(ctx context.Context, t traffic, rate float64) (results.Phase, error) {
 	var nodes []nodeUsage
 	var watchErr error
-	warmUp := t.phase(rate, 1+*seconds/4)
-	report, err := c.offer(ctx, []string{warmUp, t.phase(rate, *seconds)}, func() {
+	phases := []string{t.phase(rate, max(*warmUp, 1+*seconds/4)), t.phase(rate, *seconds)}
+	report, err := c.offer(ctx, phases, func() {
 		nodes, watchErr = c.watchNodes(ctx, t.name, time.Duration(*seconds)*time.Second)
 	})
 	if report == nil {
