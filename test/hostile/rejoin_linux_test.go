@@ -13,7 +13,7 @@ import (
 
 // Each shard has one stranded commit that deleted 7 MiB of records. All rejoin at once.
 func TestARejoinOfManyShardsWithLargeCommitsStaysWithinTheBudget(t *testing.T) {
-	// This shows on real processes that a rejoin fits the budget: the worst node had 206 MiB of 256. Off, for its time and disk. Set it after a
+	// This shows on real processes that a rejoin fits the budget: the worst node had 240 MiB of 256. Off, for its time and disk. Set it after a
 	// change to what a rejoin holds in memory. See journal/bugs/59-recovery-passed-the-memory-budget.md.
 	if os.Getenv("HOMEPORT_HEAVY_TESTS") == "" {
 		t.Skip("it takes minutes and several GB of disk; set HOMEPORT_HEAVY_TESTS=1")

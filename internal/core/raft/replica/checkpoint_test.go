@@ -61,6 +61,22 @@ func TestAGroupIsHeldWhileCheckpointsAreBehind(t *testing.T) {
 	c.settle()
 }
 
+func TestASmallNodeAppliesForAsLongAsItsLeastShareAllows(t *testing.T) {
+	c := newCluster(t, 1, 3, 1)
+	c.leastUnsaved = 3 * unsavedShare(c.memory)
+	c.start(c.nodes...)
+	c.settle()
+	slow := c.node("c")
+	slow.syncTime = time.Hour
+	most := mostUnsavedShares * c.leastUnsaved
+	for range most / 20 {
+		c.write(1)
+	}
+	if unsaved := slow.host.store.Unsaved(); unsaved < most || unsaved > most+c.leastUnsaved {
+		t.Fatalf("it stopped with %d bytes unsaved, and should have just after %d", unsaved, most)
+	}
+}
+
 func TestABacklogOvershootsTheUnsavedShareByOneJobAtMost(t *testing.T) {
 	c := newCluster(t, 1, 3, 1)
 	c.memory = 64 << 20

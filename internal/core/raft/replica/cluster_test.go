@@ -27,13 +27,14 @@ var showLogs = flag.Bool("logs", false, "print what the simulated nodes log")
 // that replicas agree and that none shows less than it must.
 type cluster struct {
 	*sim.World
-	t          *testing.T
-	nodes      []*node
-	placements [][]string // by group
-	withheld   bool       // from nodes that start
-	blocked    map[[2]string]bool
-	memory     int64 // of each node, in bytes
-	jobBytes   int
+	t            *testing.T
+	nodes        []*node
+	placements   [][]string // by group
+	withheld     bool       // from nodes that start
+	blocked      map[[2]string]bool
+	memory       int64 // of each node, in bytes
+	jobBytes     int
+	leastUnsaved int
 
 	history      [][]string // by group: what any replica has applied at each place
 	acknowledged []int      // by group: how much of that a leader has answered for
@@ -113,8 +114,9 @@ func (c *cluster) node(name string) *node { return c.nodes[name[0]-'a'] }
 func (c *cluster) config(n *node) Config {
 	return Config{
 		FS: n.mount(), Dir: "/data", Cluster: "test", MemoryBytes: c.memory, JobBytes: c.jobBytes, Watermark: n.watermark[:], VouchAfter: c.vouchAfter,
-		Resolve: func(name string) (machine.Peer, bool) { return machine.Peer{Site: machine.East, Address: name}, true },
-		Rebuild: valuesAmong, Handicap: func(GroupID) uint32 { return n.linkFaults },
+		Resolve:           func(name string) (machine.Peer, bool) { return machine.Peer{Site: machine.East, Address: name}, true },
+		LeastUnsavedBytes: c.leastUnsaved,
+		Rebuild:           valuesAmong, Handicap: func(GroupID) uint32 { return n.linkFaults },
 		NewStateMachine: func(g *Group) StateMachine {
 			n.lists[g.ID()] = &list{cluster: c, node: n, group: g, proposed: map[string]bool{}}
 			if c.checksums {
