@@ -86,6 +86,7 @@ sketch that we began from, and *the peak* is [benchmarks/workloads/peak.json](..
 - [The write path](decisions/the-write-path.md): commits by the batch, waits in proportion, and why writes still do not scale with threads
 - [What is left in a write](decisions/what-is-left-in-a-write.md): less garbage, fewer batches on the link, and the designs that saved cores only by making writes wait
 - [A standby, and applying in lumps](decisions/a-standby-and-lumps.md): one follower for a commit, a hedge, and why a saturated write's cost is no longer in rounds
+- [The least checkpoint](decisions/the-least-checkpoint.md): why a small node filled its disk with syncs, and why overlapping them did not help
 - [Giving way, and one thread](decisions/giving-way.md): why one thread had the worse tail, rounds that wait for a sync, and Go's monitor
 - [Shards that rest](decisions/shards-that-rest.md): idle shards take turns, the count of shards, and a giant's cell
 - [Paying once for the shards that rest](decisions/paying-once-for-resting-shards.md): shared dates, renewed grants, a brief status, and one timer
