@@ -365,6 +365,11 @@ var mutants = []mutant{
 		catcher{"internal/core/raft/replica", "TestAStandingWordCoversAReplicaThatHasCaughtUpSinceATornWrite"},
 	},
 	{
+		"pace a snapshot that writes wait for",
+		[]edit{{"raft/replica/snapshot_send.go", "return math.MaxInt64\n", "_ = o\n"}},
+		catcher{"internal/core/raft/replica", "TestAFollowerThatWritesWaitForIsSentItsSnapshotAtOnce"},
+	},
+	{
 		"let the log outrun a snapshot",
 		[]edit{{"raft/replica/snapshot_send.go", "min(max(sn.overdue(o), least), most)", "min(least, most)"}},
 		catcher{"internal/core/raft/replica", "TestOneSnapshotIsEnoughUnderLoad"},

@@ -259,6 +259,19 @@ func TestAFollowerThatWritesWaitForIsSentWhatItMissedAtOnce(t *testing.T) {
 	}
 }
 
+// The log does not grow while writes wait, so nothing else would hurry the snapshot. See bug 2060.
+func TestAFollowerThatWritesWaitForIsSentItsSnapshotAtOnce(t *testing.T) {
+	c, said := loaded(t, 0)
+	c.killProcess(c.node("c"))
+	c.Run(time.Minute)
+	c.load(6*time.Second, func() {})
+	c.start(c.node("c"))
+	c.await("it to compare logs", time.Second, func() bool { return c.node("c").lists[0].group.verifier.compared })
+	c.kill(c.node("b"))
+	c.delaySnapshots(25 * time.Millisecond)
+	c.await("its snapshot", 20*time.Second, func() bool { return strings.Contains(said.String(), "installed a snapshot") })
+}
+
 func TestABacklogIsTheCommittedEntriesThatAreNotApplied(t *testing.T) {
 	c := running(t, 3, 1)
 	c.write(20)

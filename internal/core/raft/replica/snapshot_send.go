@@ -172,7 +172,11 @@ func (h *Host) Copying() (chunks uint64, failing []string) {
 
 // overdue returns how many more bytes of a snapshot should have been sent by now, to outrun the log. For each byte
 // that the log grows by, that is two of the snapshot, or as many as it takes to end within half the log's budget.
+// If no majority of the voters is caught up, the group's writes wait for the snapshot, and all of it is overdue.
 func (sn *snapshotter) overdue(o *outgoing) int64 {
+	if !sn.memberKeeper.quorumCaughtUp(sn.membership().GetVoters()) {
+		return math.MaxInt64
+	}
 	h := sn.host
 	pace := max(2, 2*float64(h.StoredBytes(sn.id))/float64(h.retentionBudget()+1))
 	return int64(min(pace*float64(h.logs.AppendedBytes()-o.logAt), math.MaxInt64/2)) - o.sentBytes
