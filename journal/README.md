@@ -243,6 +243,7 @@ sketch that we began from, and *the peak* is [benchmarks/workloads/peak.json](..
 - [Six times the load](findings/six-times-the-load.md): the peak is held, and a region's death is not
 - [Where a loaded node's bytes are](findings/where-a-loaded-nodes-bytes-are.md): a third is the replay window
 - [What became slower](findings/what-became-slower.md): small budgets of memory, and many threads
+- [The brief's day on the fourth release](findings/the-day-on-the-fourth-release.md)
 - [Figures up to the third release](findings/figures-of-the-third-release.md)
 - [Figures from around the first release](findings/figures-of-the-first-release.md)
 - [Where the time goes](findings/where-the-time-goes.md): the worst day on 2 x 12 machines, beside the hardware's limits
@@ -814,6 +815,7 @@ what that cost, which test shows it and who found it.
 - [2081. `status --wait` did not wait for nodes that were starting](bugs/2081-status-did-not-wait-for-starting-nodes.md)
 - [2082. A ledger of wide commits could not be listed](bugs/2082-a-ledger-of-wide-commits-could-not-be-listed.md)
 - [2060. Writes waited for a snapshot that was paced as background work](bugs/2060-writes-waited-for-a-paced-snapshot.md)
+- [2131. The recorder took a move of unknown outcome for a refused one](bugs/2131-the-recorder-took-an-unknown-move-for-refused.md)
 
 ## Old words and new
 
