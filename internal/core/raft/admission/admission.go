@@ -64,6 +64,7 @@ type Control struct {
 	applying   time.Duration // as of the last review
 	spareCores float64       // the same
 	restraint  float64       // divides the bounds of what can wait (share.go)
+	neededPace float64       // see SetNeededPace
 	capacity   float64       // the highest recent throughput, a second
 	finished   Cost          // since the last review
 	contended  bool          // since then, something found a window full or a pace spent

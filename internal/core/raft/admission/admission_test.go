@@ -544,6 +544,7 @@ func TestAModestImportIsNotBlamedForWhatItDidNotDo(t *testing.T) {
 func TestADrainYieldsToTheOtherRegionsClients(t *testing.T) {
 	n := newNode()
 	n.roundTrip = 20 * time.Millisecond // so that the window limits the drain, and the pipeline does not
+	n.otherCores = 2
 	drain, writing := n.drain(), true
 	var live func()
 	live = func() {
@@ -559,6 +560,42 @@ func TestADrainYieldsToTheOtherRegionsClients(t *testing.T) {
 	writing = false
 	if n.settle(drain); yielding < capacity/8 || yielding > drain.served()/2 {
 		t.Errorf("it drained %d a second beside their writes, and %d once they had stopped", yielding, drain.served())
+	}
+}
+
+func TestANodeWithNoClientsUsesItsIdleCoresHoweverLongARoundTakes(t *testing.T) {
+	n := newNode()
+	n.perUnit, n.roundTrip = 10*time.Microsecond, 50*time.Millisecond
+	drain := n.drain()
+	machine.Every(n.m, 200*time.Millisecond, func() {
+		n.Live.Begin(64)
+		n.work(64, func() { n.Live.End(64, 0) })
+	})
+	if n.settle(drain); drain.served() < 50_000 {
+		t.Errorf("it drained %d a second", drain.served())
+	}
+}
+
+func TestALateBacklogHurriesOnlyWhileSomeCoreIsIdle(t *testing.T) {
+	for name, test := range map[string]struct {
+		needed, otherCores float64
+		readsQueue         bool
+		want               int
+	}{
+		"in time":     {needed: 5000, otherCores: 1.6, want: assuredSparePace},
+		"late":        {needed: 35_000, otherCores: 1.4, want: 35_000},
+		"hopeless":    {needed: 1e9, otherCores: 1.2, want: mostHurriedPace},
+		"full":        {needed: 1e9, otherCores: 2, want: assuredSparePace},
+		"reads queue": {needed: 1e9, readsQueue: true, want: assuredSparePace / hardestRestraint},
+	} {
+		n := newNode()
+		n.perUnit, n.otherCores, n.readsQueue = 4*time.Microsecond, test.otherCores, test.readsQueue
+		n.offer("t", 1000, 2000, 1)
+		n.SetNeededPace(test.needed)
+		drain := n.drain()
+		if n.settle(drain); drain.served() < test.want*9/10 || drain.served() > test.want*11/10 {
+			t.Errorf("%s: it drained %d a second", name, drain.served())
+		}
 	}
 }
 

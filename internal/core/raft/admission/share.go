@@ -32,6 +32,9 @@ const (
 	mostApplying = 0.5
 	// assuredSparePace is in cost a second. It is what a full cell gets, unless its clients queue.
 	assuredSparePace = 20_000
+	// A backlog that would miss its deadline may raise that to mostHurriedPace. It takes the unusableCores for that,
+	// so writes wait longer, and it gives the rise up as the last of those go.
+	mostHurriedPace = 50_000
 	// To send an entry costs less than a third of what it does to receive one.
 	sendsPerApplying = 3
 	// The share is at least what the node applies in shareTime. The least is one batch of the link.
@@ -47,6 +50,10 @@ const (
 	unprovenShare Cost = 512
 	// spareForASecond is in cores. It is well under one, since it must hold while two pieces are under way.
 	spareForASecond = 0.2
+	// windowsPerIdleCore lets several steps of an undo be under way, each of which takes about windowTime.
+	windowsPerIdleCore = 4
+	// idleAfter is how long no client must have written before that, since a write may wait behind all those windows.
+	idleAfter = 3 * time.Second
 	// remoteShares is for a node whose clients are all in the other region, as in one that has just returned. They
 	// wait behind none of its work, but their own nodes read and send the backlog, and answer what is passed on.
 	remoteShares = 2
@@ -86,7 +93,15 @@ func (c *Control) spareSpeed() float64 {
 
 // sparePace is in cost a second.
 func (c *Control) sparePace() float64 {
-	return (assuredSparePace + c.spareSpeed()*c.spareThreads()) / c.restraint
+	return max(assuredSparePace+c.spareSpeed()*c.spareThreads(), c.hurriedPace()) / c.restraint
+}
+
+// SetNeededPace tells the cost a second at which the node's backlogs would meet their deadlines.
+func (c *Control) SetNeededPace(pace float64) { c.neededPace = pace }
+
+func (c *Control) hurriedPace() float64 {
+	idle := min(max(0, c.spareCores/unusableCores), 1)
+	return min(c.neededPace, assuredSparePace+idle*(mostHurriedPace-assuredSparePace))
 }
 
 // SendingPace is how much of a backlog the node may read and send in a second, beyond what its clients write. A region
@@ -141,10 +156,20 @@ func (l *TurnQueue) window() Cost {
 	case c.hasClients():
 		return c.share()
 	case c.remoteClientsWrite():
-		return min(remoteShares*c.share(), c.mostShare())
+		return min(remoteShares*c.share(), c.mostShare()) + c.idleWindow()
 	default:
-		return min(c.window, c.appliedIn(windowTime))
+		return min(c.window, c.appliedIn(windowTime)) + c.idleWindow()
 	}
+}
+
+// idleWindow is what a node with no clients of its own may add to its window while its cell has cores to spare. Its cores
+// would otherwise stand idle whenever a round is slow, and its backlogs would wait for the steps of an undo.
+func (c *Control) idleWindow() Cost {
+	if c.strained || c.m.Now().Sub(c.wrote) < idleAfter {
+		return 0
+	}
+	idle := min(max(0, c.spareCores-unusableCores), 1)
+	return Cost(idle * windowsPerIdleCore * float64(c.window))
 }
 
 // hasRoom lets a second piece of what can wait begin beside one that fills the window, such as a step of an undo, if

@@ -111,6 +111,7 @@ type Mirror struct {
 	steppingLeast  bool // the shard with least to undo has a step under way
 	backlogs       backlogs
 	sendingPace    sendingPace
+	entryCost      entryCost
 	account        account
 	// failedUntil has the shards that have lately stalled while this node led them.
 	failedUntil map[pairing]machine.Instant
@@ -241,6 +242,7 @@ func (mr *Mirror) heartbeat() {
 	mr.tellLag(streams)
 	now := mr.m.Now()
 	mr.followCatchUp(due, now)
+	mr.tellNeededPace(streams, now)
 	mr.watchOutrun(due, streams, now)
 	for _, k := range due {
 		k.reviewRest(mr, now)

@@ -153,6 +153,9 @@ func (s *stream) proposeHeld(turns *admission.TurnQueue) {
 	batch.LateSeconds, s.sentAt = uint64(s.m.Now().Sub(s.sentAt[0])/time.Second), s.sentAt[1:]
 	cost := admission.CostOf(max(len(batch.Entries), size/recordBytes), size)
 	s.proposals++
+	if turns == s.mirror.admission.Spare {
+		s.mirror.entryCost.add(cost, len(batch.Entries))
+	}
 	if batch.StrandedBy != 0 {
 		s.mirror.noteFiled(size)
 	}
