@@ -93,7 +93,7 @@ func (writeKind) name(*shardpb.Entry) {}
 
 func (writeKind) index(c *Change, l *ledgerWriter, name []byte, item *shardpb.Item) {
 	l.watchItem(c, item, func(w *shardpb.Watch) { addToFork(w, item) })
-	l.listUnderKey(c, keyspace.HashKey(item.Write.Tenant, rules.ReplayKey(item)), name)
+	l.listUnderKey(c, c.hashKey(item.Write.Tenant, rules.ReplayKey(item)), name)
 	l.listPiece(c, item)
 	l.keepEarlierRetry(c, item)
 	c.noteFiledDeletes(name, item.Write)

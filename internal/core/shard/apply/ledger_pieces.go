@@ -40,7 +40,7 @@ func (l *ledgerWriter) rescuedUnder(c *Change, h keyspace.KeyHash, fingerprint u
 // piecesMadeBy names the open pieces of a write that an entry makes again, though they have no whole item, or that was
 // discarded.
 func (l *ledgerWriter) piecesMadeBy(c *Change, e *shardpb.Entry) (names [][]byte) {
-	h := keyspace.HashKey(e.Tenant, e.IdempotencyKey)
+	h := c.hashKey(e.Tenant, e.IdempotencyKey)
 	add := func(name []byte) {
 		added := slices.ContainsFunc(names, func(other []byte) bool { return slices.Equal(other, name) })
 		if !added && !resolves(e.Resolutions, name) {
@@ -70,7 +70,7 @@ func (l *ledgerWriter) repeatsForcedPiece(c *Change, r *pb.CommitRequest, finger
 	if r.GetIdempotencyKey() == "" || c.State.StrandedStates == 0 {
 		return false
 	}
-	h := keyspace.HashKey(r.Tenant, r.GetIdempotencyKey())
+	h := c.hashKey(r.Tenant, r.GetIdempotencyKey())
 	if l.hasForcedPiece(c, h, fingerprint) {
 		return true
 	}

@@ -3,6 +3,7 @@ package apply
 import (
 	"slices"
 
+	"tidewell.dev/homeport/internal/codec"
 	"tidewell.dev/homeport/internal/core/shard/keyspace"
 	"tidewell.dev/homeport/internal/core/shard/rules"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
@@ -74,5 +75,28 @@ func (c *Change) prefetchResolved(entries [][]byte) {
 				space.PrefetchKey(p, c.Item(r.Item))
 			}
 		}
+	})
+}
+
+// undosPrefetched leaves room for several generations of each key, which a filter lets through until it has been rebuilt.
+const undosPrefetched = 64
+
+// prefetchUndone is for the idempotency records of some entries of the outbox, which an undo is about to drop. They lie
+// in the order of their hashes, and nothing has read them since they were written. It leaves any error for the undo to meet.
+func (c *Change) prefetchUndone(first, last uint64) {
+	c.prefetch(func(space *storage.Space, p *storage.Prefetch) {
+		s, bytes := c.Apart(), 0
+		s.Runs(c.Log(c.Here), first, func(r keyspace.Run) bool {
+			for offset := max(first, r.First); offset <= last && r.Holds(offset); offset++ {
+				raw := r.From(offset)[0]
+				bytes += len(raw)
+				tenant, key := codec.BytesField(raw, entryFields.tenant), codec.BytesField(raw, entryFields.idempotencyKey)
+				h := keyspace.HashKey(lentString(tenant), lentString(key))
+				for generation := range c.BloomFilter.GenerationsWith(h, c.State) {
+					space.PrefetchKey(p, c.IdempotencyRecord(generation, h))
+				}
+			}
+			return r.First+uint64(len(r.Items)) <= last && bytes < keyspace.ReadBackBytes
+		})
 	})
 }

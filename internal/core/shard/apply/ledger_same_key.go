@@ -78,7 +78,7 @@ func (l *ledgerWriter) openLike(c *Change, e *shardpb.Entry, key string, counts 
 	if e.Kind == shardpb.Kind_KIND_CREATION {
 		candidates, same = c.WatchOf(e.Handovers[0].Tenant).Creations, func(item *shardpb.Item) bool { return keyspace.IdentityOf(item.Write) == keyspace.IdentityOf(e) }
 	} else {
-		candidates = l.findSameKeyItems(c, keyspace.HashKey(e.Tenant, key))
+		candidates = l.findSameKeyItems(c, c.hashKey(e.Tenant, key))
 	}
 	for _, name := range candidates {
 		var item shardpb.Item
@@ -122,7 +122,7 @@ func (rs *resolver) discard(c *Change, item *shardpb.Item, actor string) {
 // outlived reports whether a commit repeats an item that is not in force, and was written after the write which has its key here. The other
 // region had let the key expire, so the commit is the retry of the item, and must not get the answer of the older write or of its replay.
 func (l *ledgerWriter) outlived(c *Change, r *pb.CommitRequest, fingerprint uint64, first *keyspace.IdempotencyRecord) bool {
-	if !l.filed.MayHold(0, keyspace.HashKey(r.Tenant, r.GetIdempotencyKey())) {
+	if !l.filed.MayHold(0, c.hashKey(r.Tenant, r.GetIdempotencyKey())) {
 		return false
 	}
 	sameKey := c.ownAmong(c.ItemsWithKeyOf(r.Tenant, r.GetIdempotencyKey()))
@@ -156,7 +156,7 @@ func (l *ledgerWriter) keepRetry(c *Change, e *shardpb.Entry) {
 // keepEarlierRetry is for an item that has just been filed. A later write may have taken the key from its retry.
 func (l *ledgerWriter) keepEarlierRetry(c *Change, item *shardpb.Item) {
 	w, key := item.Write, rules.ReplayKey(item)
-	h := keyspace.HashKey(w.Tenant, key)
+	h := c.hashKey(w.Tenant, key)
 	for generation := range c.BloomFilter.GenerationsWith(h, c.State) {
 		r := c.unlessOfDeleted(w.Tenant, keyspace.ParseIdempotencyRecord(c.Get(c.IdempotencyRecord(generation, h))))
 		if r != nil && r.Fingerprint == w.Fingerprint {

@@ -2,6 +2,7 @@ package apply
 
 import (
 	"cmp"
+	"math"
 
 	"tidewell.dev/homeport/internal/core/shard/ownership"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
@@ -32,8 +33,13 @@ func (rc *recovery) undoStep(c *Change, step *shardpb.Step) {
 	outbox := rc.undos.unwind(c)
 	stranding, offset := a.Outbox.NextToUndo()
 	room := RoomOf(step)
+	prefetchedFrom := uint64(math.MaxUint64)
 	for ; stranding != nil && !room.Full(); stranding, offset = a.Outbox.NextToUndo() {
 		c.giveWay()
+		if offset < prefetchedFrom {
+			prefetchedFrom = max(stranding.First, offset-min(offset, undosPrefetched-1))
+			c.prefetchUndone(prefetchedFrom, offset)
+		}
 		e, kept, size := outbox.take(stranding, offset)
 		if c.Err != nil {
 			return
