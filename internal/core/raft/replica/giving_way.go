@@ -50,3 +50,8 @@ func (s *stints) giveWayIfDue() time.Duration {
 	s.next = now.Add(machine.Stint)
 	return now.Sub(began)
 }
+
+// GivingWay is for one long piece of work in a job, on a leader too. The function that it returns is giveWayIfDue.
+func GivingWay(m machine.Machine) func() time.Duration {
+	return (&stints{m: m, until: m.Now().Add(longestWayTime)}).giveWayIfDue
+}

@@ -134,7 +134,7 @@ func (ap *Applier) command(c *Change, data []byte) {
 	logged := c.Logged
 	r := ap.execute(c, command)
 	r.LoggedBytes = int(c.Logged - logged)
-	r.Term, r.Took = ownership.Term(c.ShardState.Term), c.Shard.M.Now().Sub(began)
+	r.Term, r.Took = ownership.Term(c.ShardState.Term), c.Shard.M.Now().Sub(began)-c.longStep.gaveWay
 	r.ReadBytes, r.WrittenBytes = c.Fetched-fetched, c.written-written
 	c.Results = append(c.Results, result{command.Id, r})
 }

@@ -53,6 +53,7 @@ type CommandContext struct {
 	DefaultMaxBytes uint64
 	unixMs          int64
 	calendarAgreed  bool
+	longStep        longStep
 	mayRecount      bool
 	sendersAge      uint64 // of a batch, in seconds
 	late            uint64 // at most how long that was on its way, in seconds

@@ -131,6 +131,7 @@ func (c *Change) rowsOfWrite(tenant string, ops []*pb.Op, before [][]byte, sent 
 		c.Check(err)
 	}
 	for _, i := range lastOnEachRecord(ops) {
+		c.giveWayInStep()
 		if refusal := w.replace(ops[i].Key, before[i], ops[i].Value); refusal != nil {
 			return nil, refusal
 		}
@@ -313,9 +314,11 @@ func (c *Change) moveRows(tenant string, removed, added []*shardpb.IndexRow) {
 		return
 	}
 	for _, row := range removed {
+		c.giveWayInStep()
 		c.delete(c.AppendIndexRow(c.keyRoom[:0], tenant, row.Key))
 	}
 	for _, row := range added {
+		c.giveWayInStep()
 		c.Set(c.AppendIndexRow(c.keyRoom[:0], tenant, row.Key), row.Value)
 	}
 	gone, made := keyspace.IndexRowBytes(removed), keyspace.IndexRowBytes(added)

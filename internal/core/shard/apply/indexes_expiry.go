@@ -24,6 +24,7 @@ func (cm *committer) expire(c *Change, r *shardpb.Expire, lost []*shardpb.LostRe
 	if !c.ShardState.Writable() || HandoversPending(c.State) || !t.Live() || t.Owner != c.Here || len(r.Rows) == 0 {
 		return
 	}
+	c.beginLongStep()
 	indexes, due, rows := c.IndexesOf(r.Tenant), index.DueAt(r.UnixSeconds), c.rowsAmong(r.Tenant, r.Rows)
 	var ops []*pb.Op
 	var stillLost []*shardpb.LostRecord

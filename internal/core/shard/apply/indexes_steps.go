@@ -5,9 +5,12 @@ import (
 	"cmp"
 	"encoding/binary"
 	"fmt"
+	"os"
 	"slices"
 	"strings"
+	"time"
 
+	"tidewell.dev/homeport/internal/core/raft/replica"
 	"tidewell.dev/homeport/internal/core/shard/keyspace"
 	"tidewell.dev/homeport/internal/core/shard/schema"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
@@ -36,6 +39,33 @@ const (
 	// mostTenantsPassed bounds the other region's tenants that one step looks at.
 	mostTenantsPassed = 256
 )
+
+// A step of a build or of an expiry is milliseconds of work, and a node mostly has one thread. A follower that applied a lump
+// of steps in one go would acknowledge no shard's writes meanwhile. So a step gives way between its records.
+
+var variant = os.Getenv("HOMEPORT_TRIAL")
+
+// longStep is a change's part in that.
+type longStep struct {
+	// giveWayIfDue is nil unless the command that is being applied is such a step.
+	giveWayIfDue func() time.Duration
+	// gaveWay is no part of what the command took.
+	gaveWay time.Duration
+}
+
+func (c *Change) beginLongStep() {
+	c.longStep.giveWayIfDue = replica.GivingWay(c.Shard.M)
+	c.giveWayInStep()
+}
+
+// giveWay must not be called during a scan.
+func (c *Change) giveWayInStep() {
+	if variant == "follower" {
+		c.giveWay()
+	} else if s := &c.longStep; variant == "all" && s.giveWayIfDue != nil {
+		s.gaveWay += s.giveWayIfDue()
+	}
+}
 
 // indexWriter defines, builds and drops indexes.
 type indexWriter struct{ outbox *outboxWriter }
@@ -198,6 +228,7 @@ func (c *Change) firstUnfinished(from string) (tenant string, found bool) {
 
 // advance takes one step of an unfinished index.
 func (w *indexWriter) advance(c *Change, tenant string, was *shardpb.Index, step *shardpb.IndexStep) {
+	c.beginLongStep()
 	now, rows := was.CloneVT(), &shardpb.IndexRows{}
 	if was.Clearing {
 		rows.Removed = c.nextToClear(tenant, now, int(step.Records))
@@ -236,6 +267,7 @@ func (c *Change) build(tenant string, x *shardpb.Index, step *shardpb.IndexStep,
 	set := c.indexSetOf([]*shardpb.Index{x})
 	records, lost := c.nextToIndex(tenant, x, step)
 	for _, r := range records {
+		c.giveWayInStep()
 		var picked [][]byte
 		if !keyspace.IsStandIn(r.stored) {
 			picked = c.pick(set, tenant, keyspace.ParseRecord(r.stored).Compressed, nil)
@@ -251,6 +283,7 @@ func (c *Change) build(tenant string, x *shardpb.Index, step *shardpb.IndexStep,
 			rows.Added = append(rows.Added, row)
 		}
 	}
+	c.giveWayInStep()
 	for _, clash := range c.clashesIn(tenant, rows) {
 		keys = append(keys, clash.other, clash.record)
 	}
