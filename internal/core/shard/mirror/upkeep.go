@@ -30,6 +30,8 @@ const (
 type upkeep struct {
 	tending bool
 	ticked  machine.Instant
+
+	claimsSeen machine.Instant
 	// nextStep makes the step that waits for its turn (steps.go).
 	nextStep     func(entries uint32) *shardpb.Command
 	nextStepCost admission.Cost
