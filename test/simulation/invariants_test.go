@@ -93,7 +93,7 @@ func TestALaterRivalMayGiveWayOnlyOnOldDisksAndAfterItsAnswer(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			term := ownership.TermOf(3, pb.West)
-			r := &run{truth: newTruth()}
+			r := &run{truth: newTruth(), history: &history.History{}}
 			r.truth.disksLost[pb.West] = c.disksLost
 			r.tookOver = map[pb.Region][]leaseExpiry{pb.West: {{at: 25 * s}}}
 			r.entered = map[shardTerm]time.Duration{{pb.East, 0, term.NextRound(pb.East)}: c.gaveWay}
