@@ -125,6 +125,7 @@ sketch that we began from, and *the peak* is [benchmarks/workloads/peak.json](..
 - [A long outage](decisions/a-long-outage.md): budgets by need, a window for a re-seed, and what fifteen hours would take
 - [Catching up with what clients leave](decisions/what-clients-leave.md): one bound for drains, rejoins and replays, the cost of an item, and `verify`
 - [A thin stream that stands back](decisions/standing-back.md): what a drain and a rejoin waited for on small machines, and a queue of clients as the sign to slow down
+- [Backlogs have deadlines](decisions/backlogs-have-deadlines.md): a drain that follows its leader's idle time, the busiest cell's tail, and the second in which a takeover is slow
 - [A share of each round](decisions/a-share-of-each-round.md): catching up with no pace and no deadline
 - [Larger checkpoints](decisions/larger-checkpoints.md): a cheaper drain that is no gentler, more room for garbage, and a very busy tenant
 - [Draining a backlog](decisions/draining-a-backlog.md): runs of entries, the shape of the store, and room on the disk (*partly superseded*)

@@ -43,7 +43,7 @@ and a calendar in each region that steps by 20 s, a day or 1,000 days. 240 seeds
 ## Speed
 
 `go run ./benchmarks/indexes -only-large bin/homeport` has 200,000 orders with three indexes fall due at once. In one run at e4905ed2, on 20 quiet cores, 45,000 went a second. A neighbour's
-write p50 and p99 were 2.3 and 6.8 ms, and 1.6 and 2.8 before. So a million should take about 22 s after their survey, and the neighbours' tail is **over 1.5 times.** It waits
+write p50 and p99 were 2.3 and 6.8 ms, and 1.6 and 2.8 before. A million went in 26 s after their survey, at 38,000 a second, with a p50 of 2.5 ms and a p99 of 7.3 (`d16e8054`, once). So the neighbours' tail is **over 1.5 times.** It waits
 [where it does behind a build](indexes.md#where-the-neighbours-wait). With all six nodes on three crowded cores the rate was 11,000, and 16,000 once a step was read beside the last and sized by admission.
 
 ## What is left

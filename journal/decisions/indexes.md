@@ -71,9 +71,17 @@ At e4905ed2, on the same 20 cores, by the leader's stages of its slowest writes.
 So it is neither the collector nor the leader, and the disk is a small part. **The writes wait for a follower's acknowledgement,** for about 10 ms in every 30. That is a lump: a follower
 applies five steps in one go. The likely reason that this holds its acknowledgements is that a node with so little load runs Go on one or two threads. That was not shown directly.
 
-Followers have since begun to [give way](giving-way.md) between entries, which leaves one step, of 2 ms. 55f59c66 also gives way between a step's records. On three crowded cores that
-took the neighbour's median from 10 to 14 ms to 7 to 12, left its p99 in the noise, and cost 11 to 32% of the rate, so it is not in use. Neither has been timed on quiet cores.
-If the wait stays, have the leader work a step's rows out in a reader, so that applying only checks that those records are unchanged.
+Followers then began to [give way](giving-way.md) between entries, which left one step, of 2 ms. A step now also gives way between its records, on a leader too.
+On three crowded cores that had seemed only to cost rate. On ten quiet ones it does not: 150,000 records, two builds a run, and the three in turn (`297d3cbb`). The neighbour's p50 and p99 were 1.4 and 2.8 ms before.
+
+| Who gives way within a step | Runs | A build: thousands of records a second | The neighbour's p50; p99, ms | Expiry: the same |
+|---|---|---|---|---|
+| Nobody | 6 | 99 to 159 | 3.3 to 5.6; 9 to 15, and once 24 and 46 | 39 to 46; 2.8 to 3.5; 10 to 18 |
+| Followers | 3 | 117 to 177 | 2.0 to 3.0; 9 to 10, and once 36 | 41 to 44; 2.7; 8 to 10 |
+| **All** | 3 | 126 to 167 | 1.7 to 2.4; 4 to 8 | 42 to 45; 2.5; 7 to 8 |
+
+That halves the tail, which is **still 1.4 to 3 times** the usual one. A million records, once, were built at 120,000 and 139,000 a second, with a p99 of 6.6 and 10.7 ms.
+To shorten it further, have the leader work a step's rows out in a reader, so that applying only checks that those records are unchanged.
 
 ## What is left
 

@@ -2,6 +2,8 @@
 
 2027-01-10
 
+> The pace of a drain and of a rejoin is partly superseded by [Backlogs have deadlines](backlogs-have-deadlines.md).
+
 **The problem.** [Catching up with what clients leave](what-clients-leave.md) had never run on separate machines. On 2 x 12 of two cores (`4f74bf2d`) it was too slow, and still hurt.
 
 | | The limit, from one copy's cost | Measured | What the machines did |
