@@ -115,6 +115,11 @@ var successionMutants = []mutant{
 		catcher{"internal/core/raft/replica", "TestAFounderOfOtherVotersDoesNotKeepThemInTheGroupThatItJoins"},
 	},
 	{
+		"succession: move a directory past the witness's seats while the other region waits",
+		[]edit{{"region/lease/seats.go", " && !l.keeper.outrunsWitness(seats)", ""}},
+		catcher{"test/stories/moves", "TestADrainKeepsItsRegionsLeaseWhileTheOtherWaits"},
+	},
+	{
 		"succession: give a session to a duplicate that greets first",
 		[]edit{{"region/directory/contacts.go", " || st.runsElsewhere(from)", ""}},
 		catcher{"test/stories/copies", "TestANewControllerIgnoresTheCopiesThatItsNodeIgnores"},

@@ -133,7 +133,13 @@ func (k *keeper) hasMoved() bool { return 2*k.leaseRecord.GetSeatsLeft() > uint6
 // maySit reports whether the directory could move to these seats and keep its lease in a cut. Call it at the directory's leader.
 func (s *Service) maySit(seats []string) bool {
 	l := s.leadership()
-	return l != nil && !l.keeper.isUnseen(seats)
+	return l != nil && !l.keeper.isUnseen(seats) && !l.keeper.outrunsWitness(seats)
+}
+
+// outrunsWitness reports whether these seats would cost the lease that the other region needs, to be confirmed. The
+// witness notes no new seats while that region waits, though the region itself records them.
+func (k *keeper) outrunsWitness(seats []string) bool {
+	return k.lastAnswer.GetWaiting() && !k.twoSites() && HasQuorumBeyond(seats, k.leaseRecord.GetWitnessSeats())
 }
 
 // HasQuorumBeyond reports whether a directory with those seats could have a quorum without any of the known ones.
