@@ -47,7 +47,8 @@ No second reader has seen these yet. Each seed is in [seeds that still fail](see
 | `mayShareNumbersWithRival` | An item says `guard` for its number | Rivals each created its tenant |
 | `checkNumbers` | A stranded write that nobody was told of has the number of a lost one, though the checker has put the two on one branch | Disks were lost, and the item is not replayed. The same was allowed on two branches |
 | `wasCreatedAgainAfterRivals` | An acknowledged index is gone | After rival takeovers, the tenant's creation was stranded and replayed |
-| `missesAnotherMachine` | The operator speaks for a region whose rebooted node was cut from one other | The standing word is set. The same was allowed for its peer region |
+| `missedAMachine` | The operator speaks for a region whose rebooted node was cut from one other, or missed one at any time before it had caught up | The standing word is set. A cut at the reboot itself was allowed for its peer region |
+| `hasStalledDisk` | Beside an old disk, the operator gives no word for the disks while one hangs or stalls. A word that comes during a hang may need another | Such a word leaves a running node out, as a false one does |
 | `unheardUntil` | The operator speaks after a word for the disks | A machine had returned under 200 ms before that word |
 | `byLaterRival` | A write is filed under the term of a takeover that preceded its answer | Its region had since taken over itself, and gave way only after that answer, to a shard that had abandoned its log. The same was allowed after old disks |
 | `refillEmptied` | A closed item says `before_omitted` | An earlier item of its tenant is emptied, and an earlier listing had the right `before` |

@@ -32,7 +32,7 @@ type upsets struct {
 	vouchedUntil time.Duration
 	// vouched says that a machine was missing while such a word held, so that a group may have gone on without it.
 	vouched bool
-	// missedAMachine says that it has restarted while another machine of its region was paused, or out of its reach.
+	// missedAMachine says that another machine of its region was paused or out of reach, as it restarted or while it was doubted.
 	missedAMachine bool
 	// unheardUntil is when it will have heard from each machine of its region that was last seen to be missing.
 	unheardUntil time.Duration
@@ -102,6 +102,7 @@ func (r *run) noteReplicas(p *process, replicas []replica.ReplicaReport) {
 		u.doubted = false
 	}
 	if !r.allPresent(p.region()) {
+		u.missedAMachine = u.missedAMachine || u.doubted
 		u.unheardUntil = r.world.Now() + watchEvery + heardWithin
 		u.vouched = u.vouched || r.world.Now() < u.vouchedUntil
 	}
