@@ -16,18 +16,20 @@ const keysLast = time.Hour
 // one that has just started shows the first level.
 func (c *checker) findSafeSince() time.Duration {
 	var since time.Duration
-	reached := false
+	reached := forever
 	for _, call := range c.calls {
 		level := call.Response.GetStatus().GetVersions().GetFeatureLevel()
-		reached = reached || level >= SafeLevel
+		if level >= SafeLevel {
+			reached = min(reached, call.End)
+		}
 		if level == SafeLevel-1 {
 			since = max(since, call.End+recoveryTime)
 		}
 	}
-	if !reached {
-		return forever
+	if since == 0 && reached != forever {
+		return 0
 	}
-	return since
+	return max(since, reached) // Nobody may have asked for a status in the last of the time before.
 }
 
 // isFinal reports whether a creation or a change of quota was acknowledged, and no fault excuses its undoing.
