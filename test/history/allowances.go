@@ -2,7 +2,6 @@ package history
 
 import (
 	"slices"
-	"strings"
 	"time"
 
 	"tidewell.dev/homeport/internal/limits"
@@ -25,7 +24,7 @@ const forever = time.Duration(1<<63 - 1)
 
 // disksLostSince reports whether what either region held at that time may have been lost.
 func (c *checker) disksLostSince(at time.Duration) bool {
-	return c.during(LostDisks, at, forever) != nil || c.givenUpWithoutLog(pb.East, at) || c.givenUpWithoutLog(pb.West, at)
+	return c.during(LostDisks, at, forever) != nil
 }
 
 // disksLostIn is disksLostSince for one region.
@@ -128,8 +127,7 @@ func (c *checker) copyGivenUp(region pb.Region, at time.Duration) bool {
 	lets := func(f *Fault) bool {
 		return (f.Kind == FalseWord || f.Kind == GivenUp && f.Target == region.Name()) && f.overlaps(at, forever)
 	}
-	return c.disksLostIn(region, at) || c.disksLostIn(region.Other(), at) && slices.ContainsFunc(c.faults, lets) ||
-		c.givenUpWithoutLog(region, at)
+	return c.disksLostIn(region, at) || c.disksLostIn(region.Other(), at) && slices.ContainsFunc(c.faults, lets)
 }
 
 // bothCopiesGivenUp reports whether a write that both regions had at that time may not survive. One region's lost disks are not enough,
@@ -142,7 +140,7 @@ func (c *checker) bothCopiesGivenUp(writer pb.Region, at time.Duration) bool {
 
 // givenUpSince reports whether an operator later let the other region take over, though that had lost disks.
 func (c *checker) givenUpSince(region pb.Region, at time.Duration) bool {
-	return c.disksLostIn(region.Other(), at) && c.givenUpAfter(region, at) || c.givenUpWithoutLog(region, at)
+	return c.disksLostIn(region.Other(), at) && c.givenUpAfter(region, at)
 }
 
 func (c *checker) givenUpAfter(region pb.Region, at time.Duration) bool {
@@ -151,15 +149,22 @@ func (c *checker) givenUpAfter(region pb.Region, at time.Duration) bool {
 	})
 }
 
-// givenUpWithoutLog reports whether a survivor that later had an abandoned log was given up for its rival. Only its
-// records are then left to file.
-func (c *checker) givenUpWithoutLog(region pb.Region, at time.Duration) bool {
-	for log, until := range c.abandonedUntil {
-		if until > at && strings.HasPrefix(log, region.Name()) {
-			return c.givenUpAfter(region, at) && c.rivalMayFollow(0)
-		}
-	}
-	return false
+// givenUpWithoutLog reports whether a survivor abandoned its log of a shard after that time, and was given up
+// for its rival. Only its records are then left to file.
+func (c *checker) givenUpWithoutLog(region pb.Region, shard uint32, at time.Duration) bool {
+	return c.abandonedUntil[pb.LogName(region, shard)] > at && c.givenUpAfter(region, at) && c.rivalMayFollow(0)
+}
+
+// entriesMayBeLost reports whether a read of a log may show what a region later lost, or gave up.
+func (c *checker) entriesMayBeLost(read *Call) bool {
+	log := read.Request.GetReadLog()
+	givenUp := func(region pb.Region) bool { return c.givenUpWithoutLog(region, log.GetShard(), read.Start) }
+	return c.disksLostSince(read.Start) || givenUp(log.GetOrigin()) || givenUp(read.answeredBy())
+}
+
+// traceMayBeLost reports whether no log or ledger need have a write of the tenant's that a region held at that time.
+func (t *tenant) traceMayBeLost(region pb.Region, at time.Duration) bool {
+	return t.copyGivenUp(region, at) || t.givenUpWithoutLog(region, t.shard(), at)
 }
 
 // forkChosenAgainst reports whether a write is in the ledger because a region went on from disks that lacked it, and an
@@ -188,7 +193,8 @@ func (t *tenant) filedFromRecords(w *write, ack, probe *Call) bool {
 		made := call.Response.GetCommit()
 		return made != nil && writerOf(made.Epoch) != writer
 	})
-	return told && t.givenUpSince(writer, ack.Start) && t.isFiledUnlessReplaced(ack, sameWriter)
+	givenUp := t.givenUpSince(writer, ack.Start) || t.givenUpWithoutLog(writer, t.shard(), ack.Start)
+	return told && givenUp && t.isFiledUnlessReplaced(ack, sameWriter)
 }
 
 // rivalMayFollow reports whether a takeover that was in force at that time may later have lost to a rival.
@@ -254,5 +260,5 @@ func (t *tenant) doubtful(l *line) bool {
 		return false
 	}
 	first := l.writes[0]
-	return t.copyGivenUp(writerOf(first.epoch), first.sent)
+	return t.traceMayBeLost(writerOf(first.epoch), first.sent)
 }

@@ -64,7 +64,7 @@ var allowancesForGivingUp = map[string]allowance{
 			s.listsLoss(&pb.LossWindow{Log: "east.0"})
 		},
 		[]func(*story){
-			func(s *story) { s.AbandonedUntil = map[string]time.Duration{"east.0": forever} },
+			abandons("east.0"),
 			suffers(FalseWord, "east"),
 			suffers(GivenUp, "east"),
 			func(s *story) { s.inBoth(func(e *ending) { e.losses[0].Cause = "reseed" }) },
@@ -84,6 +84,28 @@ func TestAnAllowanceNeedsEachOfItsConditions(t *testing.T) {
 				if report := a.judgeWith(t, others); report.Broken[a.rule] == 0 {
 					t.Errorf("without condition %d, want a violation of %q, got: %v", i, a.rule, report.Err())
 				}
+			}
+		})
+	}
+}
+
+func TestAnAbandonedLogExcusesNothingOfAnother(t *testing.T) {
+	for name, c := range map[string]struct {
+		log    string
+		rule   Rule
+		change func(*story)
+	}{
+		"another shard's item lacks what it overwrote": {"east.1", ruleLedger, func(s *story) {
+			s.inBoth(func(e *ending) { e.ledger[0].BeforeUnknown, e.ledger[0].Ops[0].Before = true, nil })
+		}},
+		"a token of the side that was kept is called stranded for good": {"east.0", ruleToken, func(s *story) {
+			s.get(pb.West, "a", "token-2.3", refused(pb.Code_CODE_STRANDED))
+		}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			conditions := []func(*story){abandons(c.log), suffers(FalseWord, "east"), suffers(GivenUp, "east")}
+			if report := (allowance{change: c.change}).judgeWith(t, conditions); report.Broken[c.rule] == 0 {
+				t.Errorf("want a violation of %q, got: %v", c.rule, report.Err())
 			}
 		})
 	}
@@ -117,6 +139,10 @@ func (s *story) strandsDeleteAndMakesOne() {
 	s.commit(pb.West, "k6", put("a", ""), refused(pb.Code_CODE_FENCED))
 	s.strandsInWest("k5", "", pb.StrandedState_STRANDED_STATE_OPEN, 0)
 	s.survives(put("a", ""))
+}
+
+func abandons(log string) func(*story) {
+	return func(s *story) { s.AbandonedUntil = map[string]time.Duration{log: forever} }
 }
 
 func keeps(side pb.Region) func(*story) {

@@ -14,7 +14,7 @@ func (c *checker) checkLogs() {
 		c.checkLog(name, c.mergedLog(name))
 	}
 	for _, call := range c.calls {
-		if !call.Final && call.Response.GetReadLog() != nil && !c.disksLostSince(call.Start) {
+		if !call.Final && call.Response.GetReadLog() != nil && !c.entriesMayBeLost(call) {
 			c.checkLogRead(call)
 		}
 	}

@@ -82,6 +82,12 @@ type taker struct {
 // untold reports whether it is no replay, and no client has been told of it.
 func (t taker) untold() bool { return t.givenTo == t.write && t.firstAck() == nil }
 
+// mayBeOfOtherHistory reports whether it is an untold item, and the other write is lost. Nothing shows which write a lost
+// one followed, so the two may be on one branch by mistake.
+func (t taker) mayBeOfOtherHistory(than taker) bool {
+	return t.fate == stranded && t.untold() && than.fate == lost
+}
+
 // checkNumbers demands that no number goes to two orders, whatever became of them, and that a replay keeps its own.
 func (k stockKeeper) checkNumbers() {
 	type number struct {
@@ -107,8 +113,7 @@ func (k stockKeeper) checkNumbers() {
 			second := taker{w, i, cmp.Or(original, w)}
 			for _, first := range takers[n] {
 				sameOrder := first.op == i && contentOf(first.ops) == contentOf(w.ops)
-				// Nothing shows which write a lost one followed, so it may have been put after another history's.
-				inOneOrder := first.line == w.line && w.line != nil && (first.fate == lost) == (w.fate == lost)
+				inOneOrder := first.line == w.line && w.line != nil && !first.mayBeOfOtherHistory(second) && !second.mayBeOfOtherHistory(first)
 				if (original != nil && first.fate != lost || first.givenTo != first.write && w.fate != lost) && !k.rivalMayFollow(0) {
 					inOneOrder = true
 				}

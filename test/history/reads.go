@@ -175,12 +175,12 @@ func (r *reader) checkServed(call *Call) {
 
 // mayShowLostWrites reports whether the read may show writes of which no trace is left.
 func (r *reader) mayShowLostWrites(call *Call) bool {
-	if call.Final || !r.copyGivenUp(call.answeredBy(), call.Start) {
+	if call.Final || !r.traceMayBeLost(call.answeredBy(), call.Start) {
 		return false
 	}
 	// Even so, a token that names a surviving write after the loss began must be honoured.
 	w := r.tokens[tokenPresented(call)]
-	return (r.lossReported || r.oldDisksOwnUp(call.Start)) && (w == nil || r.copyGivenUp(call.answeredBy(), w.sent))
+	return (r.lossReported || r.oldDisksOwnUp(call.Start)) && (w == nil || r.traceMayBeLost(call.answeredBy(), w.sent))
 }
 
 // linesSeenBy returns the trunk and the branches that the call's region wrote itself. A write

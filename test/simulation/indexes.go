@@ -3,6 +3,7 @@ package simulation
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"tidewell.dev/homeport/internal/limits"
 	pb "tidewell.dev/homeport/proto/homeportv1"
@@ -66,19 +67,33 @@ func (r *run) checkDefinitionsKept(t *pb.Tenant) {
 			d := drop.Request.GetDeleteIndex()
 			return d.GetTenant() == t.Name && d.Name == put.Name && !drop.NotApplied() && (!drop.OK() || drop.End >= call.Start)
 		}
-		if !slices.ContainsFunc(r.history.Calls, mayDrop) && !r.wasCreatedAgainAfterRivals(t) {
+		if !slices.ContainsFunc(r.history.Calls, mayDrop) && !r.wasCreatedAgainAfterRivals(t, call) {
 			r.failf("an index that was acknowledged is gone: %v", call)
 		}
 	}
 }
 
-// wasCreatedAgainAfterRivals reports whether rival takeovers stranded a tenant's creation, which has been replayed. That
-// makes the tenant without its indexes.
-func (r *run) wasCreatedAgainAfterRivals(t *pb.Tenant) bool {
-	if !slices.ContainsFunc(r.history.Faults, func(f *history.Fault) bool { return f.Kind == history.Rivals }) {
+// wasCreatedAgainAfterRivals reports whether rival takeovers stranded a tenant's creation, which may have been replayed
+// after a definition was sent. That makes the tenant without its indexes.
+func (r *run) wasCreatedAgainAfterRivals(t *pb.Tenant, definition *history.Call) bool {
+	unsettled := func(f *history.Fault) bool {
+		return f.Kind == history.Rivals && (f.End == 0 || f.End >= definition.Start)
+	}
+	if !slices.ContainsFunc(r.history.Faults, unsettled) {
 		return false
 	}
 	list := &pb.ListStrandedRequest{Tenant: &t.Name, Kind: pb.KindCreation, State: pb.StrandedState_STRANDED_STATE_REPLAYED}
 	call := r.clients.ask(pb.East, &pb.Request{Body: &pb.Request_ListStranded{ListStranded: list}})
-	return len(call.Response.GetListStranded().GetItems()) > 0
+	return slices.ContainsFunc(call.Response.GetListStranded().GetItems(), func(creation *pb.StrandedWrite) bool {
+		return !r.shownReplayedBefore(creation, definition.Start)
+	})
+}
+
+func (r *run) shownReplayedBefore(item *pb.StrandedWrite, at time.Duration) bool {
+	replayed := func(shown *pb.StrandedWrite) bool {
+		return shown.GetId() == item.Id && shown.State == pb.StrandedState_STRANDED_STATE_REPLAYED
+	}
+	return slices.ContainsFunc(r.history.Calls, func(call *history.Call) bool {
+		return call.End < at && (replayed(call.Response.GetResolved()) || slices.ContainsFunc(call.Response.GetListStranded().GetItems(), replayed))
+	})
 }
