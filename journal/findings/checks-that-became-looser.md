@@ -38,7 +38,7 @@ And `TestAReadThatIsPassedOnShowsNoLessThanBefore` has its three nodes read side
 
 ## From the last 10,000 seeds
 
-No second reader has seen these yet. Each seed is in [seeds that still fail](seeds-that-still-fail.md).
+The table has the rules as first written, and [a second reader's verdicts](#a-second-readers-verdicts) follow. Each seed is in [seeds that still fail](seeds-that-still-fail.md).
 
 | Where | What can pass now | Only if |
 |---|---|---|
@@ -53,3 +53,28 @@ No second reader has seen these yet. Each seed is in [seeds that still fail](see
 | `byLaterRival` | A write is filed under the term of a takeover that preceded its answer | Its region had since taken over itself, and gave way only after that answer, to a shard that had abandoned its log. The same was allowed after old disks |
 | `refillEmptied` | A closed item says `before_omitted` | An earlier item of its tenant is emptied, and an earlier listing had the right `before` |
 | `findSafeSince` | A write has no author, or a creation is not safe, until a status first shows the new level | An earlier status showed the old one. The upgrade had been taken for finished soon after the last such status, however long before it that was |
+
+### A second reader's verdicts
+
+The reader was a model that wrote none of these changes. It went by the promises and the manual. Each old rule demanded more than those do, but three new ones excused more than the table says, and were narrowed.
+No third reader has seen the narrowing.
+
+| Rule | Why the old one was wrong | Verdict on the new one |
+|---|---|---|
+| `forkChosenAgainst` | `recover --keep` undoes "even writes that both regions had", whichever side is kept | Stands. The write must be in the ledger |
+| `givenUpWithoutLog` | After `recover --keep`, only "what can be read" is filed | **Too wide.** It counted as lost disks, which switches off some twenty rules for every tenant of both regions. Two planted wrong answers passed: a final `stranded` for a write in force, and an item of another shard with no `before` (`TestAnAbandonedLogExcusesNothingOfAnother`). It now covers one shard, and only the loser's writes, reads and logs. Seed 1008000002 passes with that at `92c56d7e`; today it does not need the allowance |
+| `mayShareNumbersWithRival` | The API names rivals that each create a tenant, and says `guard` if a number *may* be another's | Stands. It asks only for a stranded creation and a false word or rivals, so a needless refusal could pass, but no wrong number |
+| `checkNumbers` | The checker guesses a lost write's branch | **Too wide.** With any later false word, two *acknowledged* writes of one branch could share a number if one was lost. The other must now be an item that nobody was told of |
+| `wasCreatedAgainAfterRivals` | The guide to indexes says to define them again after the replay of a creation | **Too wide.** It excused every index of that tenant for good. One that was defined after the rivals had settled, or after the replay was seen, must now be there |
+| `missesAnotherMachine`, `unheardUntil` | On such a word a group may go on without a machine, and then the region waits for an operator | Stand. They excuse only a wait, and every answer is still judged |
+| `byLaterRival` | A shard that abandoned its log wins against a later takeover | Stands. It is tied to that shard, and to an answer before it gave way |
+| `refillEmptied` | What an emptied item held is gone by design | Stands. Only for a closed item, and the earlier listing is judged in its place |
+
+It also read the other changes to tests after `09e76b8f`.
+
+| Where | Verdict |
+|---|---|
+| The load generator's start ([bug 2000](../bugs/2000-a-benchmark-started-from-an-old-read.md)) | Not looser. The oracle is unchanged, and starts from a quorum read. A read without a token may be old, so the former start was wrong |
+| `TestADrainYieldsToTheOtherRegionsClients` | **Looser, by design.** Its cell now has no idle core. With idle cores a drain takes more than it did, and no test bounds what that costs the other region's clients |
+| The recorder keeps the outcome of a refused order | Right. An order of unknown outcome may have been applied, and a refusal that names no outcome is now a surprise |
+| Some twenty planted bugs have new catchers (`c8610486`) | No test was removed. Most are now caught by a test of one package, so no whole cluster shows that those rules are needed |
