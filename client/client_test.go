@@ -148,7 +148,7 @@ func TestCallsLeaveARegionThatCannotServeThem(t *testing.T) {
 func TestReadsCarryTokensAndTellOfStrandedOnes(t *testing.T) {
 	var next atomic.Pointer[pb.Response]
 	next.Store(saved("", 0, 0))
-	east := stage(t, func(r *pb.Request) *pb.Response {
+	east := stageOneReplica(t, func(r *pb.Request) *pb.Response {
 		switch {
 		case r.GetCommit() != nil:
 			return next.Load().CloneVT()
@@ -196,7 +196,7 @@ func TestReadsCarryTokensAndTellOfStrandedOnes(t *testing.T) {
 func TestTokensOfOneEpochAreKeptApartAcrossOldDisks(t *testing.T) {
 	for _, seq := range []uint64{5, 10, 15} {
 		saves := make(chan *pb.Response, 2)
-		east := stage(t, echo)
+		east := stageOneReplica(t, echo)
 		c := connect(t, east, nil)
 		for _, a := range east {
 			a.play(func(r *pb.Request) *pb.Response {

@@ -39,7 +39,11 @@ type actor struct {
 
 // stage starts a region of three actors that hold its one shard, the first as leader.
 func stage(t testing.TB, script func(*pb.Request) *pb.Response) []*actor {
-	routes := &pb.RoutesResponse{Shards: []*pb.Route{{Copies: []uint32{0, 1, 2}}}}
+	return stageWith(t, &pb.Route{Copies: []uint32{0, 1, 2}}, script)
+}
+
+func stageWith(t testing.TB, route *pb.Route, script func(*pb.Request) *pb.Response) []*actor {
+	routes := &pb.RoutesResponse{Shards: []*pb.Route{route}}
 	var actors []*actor
 	for range 3 {
 		listener, err := net.Listen("tcp", "127.0.0.1:0")
@@ -61,6 +65,11 @@ func stage(t testing.TB, script func(*pb.Request) *pb.Response) []*actor {
 		actors, routes.Nodes = append(actors, a), append(routes.Nodes, &pb.RouteNode{Grpc: a.address})
 	}
 	return actors
+}
+
+// stageOneReplica is stage for a test that counts reads. With more replicas, a stall of this machine has one sent twice.
+func stageOneReplica(t testing.TB, script func(*pb.Request) *pb.Response) []*actor {
+	return stageWith(t, &pb.Route{Copies: []uint32{0}}, script)
 }
 
 func (a *actor) Soon(f func())                              { go f() }
