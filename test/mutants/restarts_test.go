@@ -24,8 +24,13 @@ var restartMutants = []mutant{
 	},
 	{
 		"restarts: take a word for a later restart as one for the recovery's disks",
-		[]edit{{"shard/mirror/words.go", " && left.Incarnation == s.shard.ShardState().Incarnation", ""}},
+		[]edit{{"shard/mirror/words.go", " && left.Incarnation == a.Incarnation", ""}},
 		catcher{"test/stories/retries", "TestAWordForALaterRestartLeavesEarlierKeysRefused"},
+	},
+	{
+		"restarts: take an election for a restart, and drop the word for the recovery's disks",
+		[]edit{{"shard/mirror/words.go", "case a.Waiting:", "default:"}},
+		catcher{"test/stories/retries", "TestAStallAfterARecoveryDoesNotVoidTheWordForItsDisks"},
 	},
 	{
 		"restarts: let former machines call a write of their successors lost",

@@ -164,6 +164,38 @@ func TestARepeatIsAnsweredAfterAShortBlackout(t *testing.T) {
 	Equal(c, "the answer to a repeat", c.Must(East, HourlyJob()).GetCommit().Token, first.Token)
 }
 
+// After a stall the next leader begins an incarnation, though nothing has restarted. Bug 2130.
+func TestAStallAfterARecoveryDoesNotVoidTheWordForItsDisks(t *testing.T) {
+	c := NewCluster(t, func(config *core.Config) { config.Shards = 1 })
+	c.Create("acme", East)
+	first := c.Must(East, HourlyJob()).GetCommit()
+	c.Converge()
+	c.RestartWith(West, c.Disks(West))
+	c.RestartWith(East, c.Disks(East))
+	c.Recover()
+	incarnation := func() (latest uint64) {
+		leader, _ := c.LeaderOf(East, "acme")
+		for s := range leader.Core.Replicas {
+			latest = s.ShardState().Incarnation
+		}
+		return latest
+	}
+	recoveredIn := incarnation()
+
+	for _, n := range c.Nodes[East] {
+		n.Machine.HangDisk()
+	}
+	c.Do(East, Put("acme", "b", "1", "stalled"))
+	for _, n := range c.Nodes[East] {
+		n.Machine.FreeDisk()
+	}
+	c.Converge()
+	Equal(c, "that the stall began an incarnation", incarnation() != recoveredIn, true)
+
+	c.VouchForBothRegions()
+	Equal(c, "the answer to a repeat", c.Must(East, HourlyJob()).GetCommit().Token, first.Token)
+}
+
 // No process has run through the lost stretch, and every boot has a wrong calendar, so both regions are just as after a blackout of a minute. A possible loss is listed.
 func TestTheRetryOfAWriteThatIsLostInABlackoutIsNotAnsweredFromAnOlderUseOfItsKey(t *testing.T) {
 	c := LoseTheSecondUseOfAKey(t, func(c *Cluster) { c.RestartWith(West, c.Disks(West)) })

@@ -222,6 +222,7 @@ func (mr *Mirror) heartbeat() {
 	var streams []*stream
 	for _, k := range due {
 		k.noticeRestart(mr.m.Now())
+		k.followRecovery()
 		k.watchSeedRoom()
 		mr.followRestarts(k)
 		mr.expireWords(k, standing)

@@ -25,7 +25,12 @@ type heardWords struct {
 	peerGivenUp heardWord
 	// last is of any kind, and dates the shard's going on alone.
 	last heardWord
+	// recovery is the one that a word for the disks would be about, if there is one.
+	recovery recoverySeen
 }
+
+// recoverySeen names a recovery, and the history that the shard has had without a restart since then.
+type recoverySeen struct{ serial, history uint64 }
 
 // heardWord holds for one history. A later one may be on other disks than those that the operator spoke of.
 type heardWord struct {
@@ -147,7 +152,23 @@ func (s *stream) lastWord() *shardpb.Word {
 //  2. They lose power in a cut, and each is truly vouched for: it has lost nothing since step 1.
 //  3. If that counted for step 1, the retry of the second use would be answered from the first, and never made.
 func (s *stream) mustNoteDisksCurrent() bool {
-	left := s.shard.ShardState().Recovery.Log(s.mirror.region)
-	notRestarted := left != nil && left.Incarnation == s.shard.ShardState().Incarnation
-	return notRestarted && !left.DisksCurrent && s.holds(s.lagProbes.words.disksCurrent)
+	r, words := s.shard.ShardState().Recovery, &s.lagProbes.words
+	left := r.Log(s.mirror.region)
+	notRestarted := left != nil && words.recovery == recoverySeen{r.Serial, s.shard.History()}
+	return notRestarted && !left.DisksCurrent && s.holds(words.disksCurrent)
+}
+
+// followRecovery runs at every heartbeat. The recovery's own incarnation shows that the shard has not restarted. But an
+// election may begin another too, and then only a replica that has run throughout can tell.
+func (k *lagProbes) followRecovery() {
+	if !k.shard.Status().Ready {
+		return
+	}
+	a := k.shard.ShardState()
+	switch left := a.Recovery.Log(a.Region); {
+	case left != nil && left.Incarnation == a.Incarnation:
+		k.words.recovery = recoverySeen{a.Recovery.Serial, k.shard.History()}
+	case a.Waiting:
+		k.words.recovery = recoverySeen{}
+	}
 }
