@@ -7,4 +7,4 @@
 **Fix.** A stream greets again if entries flow, although its last hello is ten seconds old and came from a shard that could send none (`heardACopy`).
 No other run of the simulator's tests meets that condition.
 
-**Found by** the simulator: seed 3044004767, which is kept. There is no story, so a change of timing may leave this untested.
+**Found by** the simulator: seed 3044004767, which is kept. `TestALossThatOnlyACopyHasListedReachesTheOriginals` is its story.

@@ -30,7 +30,7 @@ var bulkMutants = []mutant{
 	{
 		"force the replays of a step",
 		[]edit{{"shard/apply/ledger_bulk_replay.go", "&pb.ResolveRequest{}", "&pb.ResolveRequest{Force: true}"}},
-		bulkSeeds,
+		catcher{"internal/core/shard", "TestAStepSeesTheDeletesOfClientsAndOfItsOwnReplays"},
 	},
 	{
 		"replay in bulk the writes of a tenant that the other region owns",

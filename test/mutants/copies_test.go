@@ -53,7 +53,7 @@ var copyMutants = []mutant{
 	{
 		"copies: take a copy's list of losses for the original's",
 		[]edit{{"shard/mirror/losses.go", "return s.peerWaitedAt != 0", "return false"}},
-		catcher{"test/simulation", "TestSeedsThatOnceFailed"},
+		catcher{"test/stories/copies", "TestALossThatOnlyACopyHasListedReachesTheOriginals"},
 	},
 	{
 		"copies: forget a lapse that a word has ended",

@@ -63,7 +63,7 @@ var forecastMutants = []mutant{
 		"frontdoor/router/scans.go", "case checksLeft == 0, ", "case ",
 		catcher{ledgerStories, "TestAScanThatNoNodeMakesIsRefusedInSeconds"}),
 	oneEdit("list only the verdict",
-		"shard/reads/listing.go", "f.forecast(described, name)", "", stockSeeds),
+		"shard/reads/listing.go", "f.forecast(described, name)", "", inShard("TestAConflictSaysWhatForceWouldMeetInItsTurn")),
 	oneEdit("look behind a retry for only the last write that it replaced",
 		"shard/rules/ledger_retries.go", "\t\tfor _, base := range mark.Bases {", "\t\tfor _, base := range []uint64{noted} {",
 		inShard("TestRetriesOutOfOrderHideNoNewerWrite")),

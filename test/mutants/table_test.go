@@ -443,7 +443,7 @@ var mutants = []mutant{
 			c.DeleteRange(c.Span())
 			rc.banks.openBank(c)
 			a.Hollow, a.Outbox, a.Inbox, a.UndoFloor = true, &ownership.Log{}, &ownership.Log{}, 0`}},
-		catcher{"test/simulation", "TestSeedsThatOnceFailed"},
+		catcher{"internal/core/shard", "TestGivingUpAReseedDeletesItsPiecesAndNothingElse"},
 	},
 	{
 		"switch to a snapshot that lacks the salvage",

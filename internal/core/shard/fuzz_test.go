@@ -16,6 +16,7 @@ import (
 // over the link.
 func FuzzStoredValue(f *testing.F) {
 	f.Add([]byte("\x01\x02\x01\x01\x03\x04\x05\x06\x07\x08\x09\x0a"))
+	f.Add([]byte("0"))
 	f.Fuzz(func(_ *testing.T, b []byte) {
 		keyspace.ParseRecord(b)
 		keyspace.ParseRow(b)

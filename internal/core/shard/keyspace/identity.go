@@ -85,6 +85,9 @@ const identityBytes = 9
 
 // ParseCondemnation takes what follows the name and 0 in such a key.
 func ParseCondemnation(b []byte) (d Condemnation) {
+	if len(b) < identityBytes {
+		return d
+	}
 	if len(b) > identityBytes {
 		d.Request = binary.BigEndian.Uint64(b[1:])
 	}
