@@ -33,8 +33,11 @@ Another such reader went through the changes from `4f74bf2d` to `7e04bda9`. It j
 
 `ShareLinkButForHeartbeats` gives no share to a connection that is busy for under 5 ms. A second reader, which was a model, found that link a little kinder than before, with no assertion changed and `ShareLink` as it was.
 
-No second reader has seen two other changes. The set-up of `torn_test.go` repeats until its write lies in the last segment.
-And `TestAReadThatIsPassedOnShowsNoLessThanBefore` has its three nodes read side by side, since twelve reads in a row fitted its window only by luck. It still catches its planted bug.
+A second reader, which was a model, found two other changes as strict as before.
+
+- The set-up of `torn_test.go` repeats until its write lies in the last segment. It still fails if the write lies elsewhere, or if no gap is found, and no assertion has changed.
+- `TestAReadThatIsPassedOnShowsNoLessThanBefore` has its three nodes read side by side, since twelve reads in a row fitted its window only by luck. There are still twelve, four at each node, and each must
+  have the later value from West. The window is checked after each three. It still catches its planted bug.
 
 ## From the last 10,000 seeds
 
