@@ -26,7 +26,7 @@ var (
 	// needlessKeyParameter is for a request that takes effect once by its nature. Any other would be made again, so it
 	// refuses a key.
 	needlessKeyParameter = inHeader("Idempotency-Key",
-		"Not needed: a repeat of this request writes nothing, whatever its key.", idempotencyParameter.Schema)
+		"Not needed: a repeat of this request writes nothing, whatever its key.", &huma.Schema{Type: "string"})
 	creationKeyParameter = inHeader("Idempotency-Key",
 		"If a takeover undoes the creation, only a repeat with the same key gives the same tenant again.",
 		idempotencyParameter.Schema)

@@ -65,8 +65,8 @@ func indexRoutes() []*route {
 type indexDefinition struct {
 	Prefix keyText  `json:"prefix,omitempty" maxLength:"256"`
 	Fields []string `json:"fields" nullable:"false" minItems:"1" maxItems:"4" uniqueItems:"true"`
-	Unique bool     `json:"unique,omitempty"`
-	Expire bool     `json:"expire,omitempty" doc:"With one field: its numbers are Unix seconds, and each record is deleted within a minute after its time."`
+	Unique flag     `json:"unique,omitempty"`
+	Expire flag     `json:"expire,omitempty" doc:"With one field: its numbers are Unix seconds, and each record is deleted within a minute after its time."`
 }
 
 func (indexDefinition) TransformSchema(_ huma.Registry, s *huma.Schema) *huma.Schema {
@@ -78,7 +78,7 @@ func (indexDefinition) TransformSchema(_ huma.Registry, s *huma.Schema) *huma.Sc
 }
 
 func (d indexDefinition) message() *pb.IndexDefinition {
-	return &pb.IndexDefinition{Prefix: string(d.Prefix), Fields: d.Fields, Unique: d.Unique, Expire: d.Expire}
+	return &pb.IndexDefinition{Prefix: string(d.Prefix), Fields: d.Fields, Unique: bool(d.Unique), Expire: bool(d.Expire)}
 }
 
 // namedIndexes is an object of definitions. It is no map, which would drop one of two that have the same name.

@@ -29,7 +29,7 @@ func reconcilingRoutes() []*route {
 }
 
 var replaysKeyParameter = inHeader("Idempotency-Key", "Not needed: no write is replayed twice, whatever the key.",
-	idempotencyParameter.Schema)
+	needlessKeyParameter.Schema)
 
 func summarizeStranded(in *input) *pb.Request {
 	return &pb.Request{Body: &pb.Request_SummarizeStranded{SummarizeStranded: &pb.SummarizeStrandedRequest{
