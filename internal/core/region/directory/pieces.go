@@ -51,7 +51,7 @@ type withheldList struct {
 
 // sendable returns a cluster map as a message may have it.
 func (s *Service) sendable(c *clusterMap) *clusterMap {
-	if len(firstPiece(c.Credentials)) == len(c.Credentials) || s.Level() < release.Rolling {
+	if len(firstPiece(c.GetCredentials())) == len(c.GetCredentials()) || s.Level() < release.Rolling {
 		return c
 	}
 	w := s.useWithheld(func(w *withheldList) bool { return identical(w.list, c.Credentials) })
@@ -157,7 +157,7 @@ func (s *Service) deltasSince(f *feed, edition uint64) []*directorypb.Delta {
 			f.pin(d.To)
 			return append(deltas[:i:i], &directorypb.Delta{From: d.From, To: d.To, Change: sent})
 		}
-		for _, c := range d.Change.Credentials {
+		for _, c := range d.Change.GetCredentials() {
 			bytes += c.SizeVT()
 		}
 	}
