@@ -57,7 +57,7 @@ func (p *process) mount(watch func(errorfs.Op)) vfs.FS {
 		watch(op)
 		syncs := op.Kind == errorfs.OpFileSync || op.Kind == errorfs.OpFileSyncData
 		if syncs && d.beforeSync != nil {
-			d.beforeSync(op.Path)
+			d.beforeSync(d.presentName(op.Path))
 		}
 		if syncs && d.failing.Load() && strings.HasSuffix(op.Path, ".log") {
 			return errorfs.ErrInjected
@@ -67,6 +67,22 @@ func (p *process) mount(watch func(errorfs.Op)) vfs.FS {
 		}
 		return d.findRoom(op)
 	})
+}
+
+// presentName takes the name under which a file was opened. A spare segment of the Raft log is renamed while it is open,
+// and is then the newest.
+func (d *disk) presentName(opened string) string {
+	if _, err := d.files.Stat(opened); err == nil || path.Ext(opened) != ".log" {
+		return opened
+	}
+	names, _ := d.files.List(path.Dir(opened))
+	newest := ""
+	for _, name := range names {
+		if path.Ext(name) == ".log" {
+			newest = max(newest, name)
+		}
+	}
+	return path.Join(path.Dir(opened), newest)
 }
 
 func (d *disk) findRoom(op errorfs.Op) error {
