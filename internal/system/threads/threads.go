@@ -30,9 +30,6 @@ const (
 	// Threads are given up only after so many periods, down to where they would be this busy.
 	calmPeriods = 20
 	targetLoad  = 0.75
-	// While ampleSpare cores are idle, several threads are kept only this busy. A collection takes one or two of them
-	// for a fifth of a second, and a loop that is preempted must find another. See journal/findings/what-became-slower.md.
-	ampleSpare, ampleLoad = 2, 0.5
 	// If fewer threads are soon too few, the next try waits twice as long, up to so many periods.
 	mostCalmPeriods = 32 * calmPeriods
 
@@ -142,10 +139,6 @@ func (g *governor) review(cores, spare float64) {
 	needed := max(g.several, int(math.Ceil(cores/targetLoad)))
 	if !g.waited && (cores < veryLight || cores < light && spare >= roomySpare) {
 		needed = 1
-	}
-	if needed > 1 && g.threads > 1 && spare >= ampleSpare {
-		needed = min(max(needed, int(math.Ceil(cores/ampleLoad))), g.most)
-		g.threads = max(g.threads, needed)
 	}
 	g.onTrial = needed < g.threads
 	if !g.onTrial {

@@ -46,19 +46,6 @@ func TestThreadsFollowTheLoad(t *testing.T) {
 	})
 }
 
-func TestIdleCoresGiveABusyProcessThreadsToSpare(t *testing.T) {
-	followWithSpare(t, newGovernor(8, 8), 4, []step{
-		{"a light load", calmPeriods, 0.8, 0, 1},
-		{"more of it", 2 * calmPeriods, 0.85, 0, 1},
-		{"a burst", fullPeriods, 0.95, 0, 2},
-		{"a load that two would hold", calmPeriods, 1.4, 0, 3},
-		{"one that three would", calmPeriods, 2.2, 0, 5},
-		{"one that five would", calmPeriods, 4.2, 0, 8},
-		{"the second again", calmPeriods, 2.2, 0, 5},
-		{"the light one", calmPeriods, 0.8, 0, 1},
-	})
-}
-
 func TestTwoCoresHaveOneThreadOrThree(t *testing.T) {
 	follow(t, newGovernor(2, 2), []step{
 		{"a load that one thread would hold", calmPeriods, 1.1, 0, 1},
