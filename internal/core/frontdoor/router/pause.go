@@ -27,6 +27,7 @@ func (d *dispatcher) pause(j *job) {
 	if j.answered() {
 		return
 	}
+	j.scanning = nil
 	d.enter(j, waitFor(j.fallback.GetError()))
 	group := j.Group
 	p := d.pauses[group]
@@ -56,6 +57,7 @@ func (d *dispatcher) endPause(group uint32, p *pause) {
 
 // advanceAfter has a job look again after a time, whatever changes meanwhile.
 func (d *dispatcher) advanceAfter(j *job, wait time.Duration) {
+	j.scanning = nil
 	d.enter(j, waitFor(j.fallback.GetError()))
 	d.deadlines.At(d.m.Now().Add(wait), func() { d.inTurn(j, d.advance) })
 }
