@@ -25,6 +25,15 @@ Settings took turns in one cluster on an idle machine of 32 cores, for 2 s each 
 
 **We chose a share of at least 6 MiB,** with nothing else. It changes only budgets under about 480 MiB.
 
+It took three turns with the same commit without it, on 700,000 records for 7 s. That host's disk was quick, and neither refused a write.
+
+| | Without | With |
+|---|---|---|
+| Loading, s | 8.7, 9.7, 10.6 | 6.7, 6.6, 6.1 |
+| Write p99, ms | 41, 37, 48 | 181, 40, 47 |
+| µs of CPU for a write | 274, 268, 270 | 241, 263, 261 |
+| A node's most memory, MiB | 163, 166, 166 | 194, 176, 174 |
+
 **Its price** is up to 20 MiB more of the heap. In the heavy test of a rejoin the worst node had 240 MiB of its 256, where 206 was last recorded. The disk's reserve grows from 8 MiB to 24.
 
 ## What lost
