@@ -72,6 +72,9 @@ No third reader has seen the narrowing.
 | `missesAnotherMachine`, `unheardUntil` | On such a word a group may go on without a machine, and then the region waits for an operator | Stand. They excuse only a wait, and every answer is still judged |
 | `byLaterRival` | A shard that abandoned its log wins against a later takeover | Stands. It is tied to that shard, and to an answer before it gave way |
 | `refillEmptied` | What an emptied item held is gone by design | Stands. Only for a closed item, and the earlier listing is judged in its place |
+| `findSafeSince` | An old level in the last status does not say when the upgrade ended | Stands. What is acknowledged between the upgrade and the next status is not judged as safe |
+| `missedAMachine`, while doubted | As for `missesAnotherMachine` | Stands |
+| `hasStalledDisk` | A group leaves out a node whose disk hangs | **This spares the product a fault.** The simulated operator knows of every hang, and a real one was asked only about "running nodes", which was true in seed 2600330173. A later write was left out, and the lag did not count it. `recover` now asks about hung disks too, and the promises name them. The product still does not refuse such a word, and few seeds now give one |
 
 It also read the other changes to tests after `09e76b8f`.
 
@@ -79,5 +82,6 @@ It also read the other changes to tests after `09e76b8f`.
 |---|---|
 | The load generator's start ([bug 2000](../bugs/2000-a-benchmark-started-from-an-old-read.md)) | Not looser. The oracle is unchanged, and starts from a quorum read. A read without a token may be old, so the former start was wrong |
 | `TestADrainYieldsToTheOtherRegionsClients` | **Looser, by design.** Its cell now has no idle core. With idle cores a drain takes more than it did, and no test bounds what that costs the other region's clients |
+| Two tests of the client that count reads have one replica, not three | Right. A stall now moves a read, so the count could differ. No assertion changed |
 | The recorder keeps the outcome of a refused order | Right. An order of unknown outcome may have been applied, and a refusal that names no outcome is now a surprise |
 | Some twenty planted bugs have new catchers (`c8610486`) | No test was removed. Most are now caught by a test of one package, so no whole cluster shows that those rules are needed |
