@@ -83,5 +83,6 @@ It also read the other changes to tests after `09e76b8f`.
 | The load generator's start ([bug 2000](../bugs/2000-a-benchmark-started-from-an-old-read.md)) | Not looser. The oracle is unchanged, and starts from a quorum read. A read without a token may be old, so the former start was wrong |
 | `TestADrainYieldsToTheOtherRegionsClients` | **Looser, by design.** Its cell now has no idle core. With idle cores a drain takes more than it did, and no test bounds what that costs the other region's clients |
 | Two tests of the client that count reads have one replica, not three | Right. A stall now moves a read, so the count could differ. No assertion changed |
+| Schemathesis lets `getRecords`, `queryIndex` and `listCredentials` answer 400 to what their schemas allow | Right, since no schema knows which tokens and cursors are real. But a wrong 400 for any other parameter of those three would pass too |
 | The recorder keeps the outcome of a refused order | Right. An order of unknown outcome may have been applied, and a refusal that names no outcome is now a surprise |
 | Some twenty planted bugs have new catchers (`c8610486`) | No test was removed. Most are now caught by a test of one package, so no whole cluster shows that those rules are needed |
