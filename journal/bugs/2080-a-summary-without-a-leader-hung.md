@@ -7,6 +7,10 @@
 
 **Fix.** A node checks each scan every 5 s, and refuses it the third time that nobody is making it. Time in a queue of scans still counts as made.
 
-**Test.** `TestAScanThatNoNodeMakesIsRefusedInSeconds`.
+A first fix still hung while a live replica declined the scan over and over, since the pauses between attempts counted as made.
+
+**What is left.** A disk that hangs in a read, on a node that has nothing to sync, cannot be told from a long scan.
+
+**Tests.** `TestAScanThatNoNodeMakesIsRefusedInSeconds`, `TestAScanThatIsOnlyDeclinedIsRefusedInSeconds`.
 
 **Found by** a model that sent every route to every live node and gateway, in five bad states of a cluster of real processes.

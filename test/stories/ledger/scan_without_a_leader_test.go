@@ -48,6 +48,20 @@ func TestAScanThatNoNodeMakesIsRefusedInSeconds(t *testing.T) {
 	}
 }
 
+// Here the directory has a leader, and the replica that is left declines the scan again and again.
+func TestAScanThatIsOnlyDeclinedIsRefusedInSeconds(t *testing.T) {
+	c := NewClusterOf(t, 6, func(config *core.Config) { config.Shards = 4 })
+	asker, cell := c.Nodes[East][0], c.Nodes[East][3:]
+	cell[0].Kill()
+	cell[1].Kill()
+	c.Run(8 * time.Second) // The directory takes both for down.
+	var response *pb.Response
+	summary := &pb.Request{Body: &pb.Request_SummarizeStranded{SummarizeStranded: &pb.SummarizeStrandedRequest{}}}
+	asker.Core.Submit("test", []*pb.Request{summary}, func(r *pb.Response) { response = r.CloneVT() })
+	c.Run(40 * time.Second)
+	Equal(c, "the answer", response.GetError().GetCode(), pb.Code_CODE_UNAVAILABLE)
+}
+
 func TestAScanThatIsUnderWayKeepsItsTime(t *testing.T) {
 	const each = 500
 	c := NewCluster(t, func(config *core.Config) { config.Shards = 1 })
