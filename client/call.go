@@ -49,8 +49,6 @@ type Call struct {
 
 	// via is the region whose addresses are used, if that is not the one which is to answer.
 	via pb.Region
-	// tokenFrom is the region that made the write of the request's token, if that is known.
-	tokenFrom pb.Region
 }
 
 // Result is how a [Call] ended.
@@ -88,7 +86,6 @@ type call struct {
 	holder    string // of the moment that it reads at, if any
 	traits    traits
 	onlyIn    pb.Region // the region that a gateway must send it to, if any
-	tokenFrom pb.Region // as in its Call
 	once      bool
 	isGet     bool
 	borrows   bool
@@ -148,7 +145,6 @@ func (c *Client) Send(spec Call) {
 	k.once, k.checked = spec.Once, spec.via != 0
 	k.tenant, k.traits, k.holder = request.Tenant(), traitsOf(request), request.Moment().Holder
 	k.both, k.hasToken = request.GetCommit().GetBoth(), request.Token() != ""
-	k.tokenFrom = spec.tokenFrom
 	k.isGet, k.borrows = request.GetGet() != nil, spec.Borrows && !k.traits.writes
 	k.started, k.deadline = now, now.Add(timeout)
 	k.expiry = k.deadline
@@ -306,10 +302,6 @@ func (k *call) attemptAt(n *node) {
 		k.shortenPoll()
 	}
 	k.region, k.node = n.region, n
-	if k.isGet && k.hasToken && k.traits.ofRecords {
-		// A client has a token for every tenant that it has ever written, and so for nearly every get.
-		k.traits.prompt = k.tokenFrom == n.region.name && !n.region.written.has(k.tenant)
-	}
 	n.enqueue(k)
 }
 

@@ -1,8 +1,7 @@
 // Package client is the Go client of Homeport.
 //
 // One [Client] serves a whole program. It finds the nodes that hold each tenant, gathers concurrent
-// calls to a node into one packet, and goes around nodes and regions that fail. If a replica is some ten
-// milliseconds late with a get that needs no wait, its reads go to another.
+// calls to a node into one packet, and goes around nodes and regions that fail.
 //
 // # Retries
 //
@@ -30,7 +29,8 @@
 // back only once the local region says that it has caught up. Writes that no region can take, as
 // during a takeover, wait in the client and are sent as soon as one can.
 //
-// Calls about one region, such as [Client.Nodes], never go to the other. [Client.In] pins every call to a region.
+// Calls about one region, such as [Client.Nodes], never do. [Client.In]
+// pins every call to a region.
 //
 // A region without its lease may have been taken over, so its answers may be of any age. The client returns one only
 // if the other region gives no better. The answer, or the [pb.Error], then says Unconfirmed, and a list of items ends

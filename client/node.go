@@ -28,7 +28,6 @@ type node struct {
 
 	// For choosing a node without a lock.
 	speed                  speed
-	patience               patience
 	copesUntil, shedsUntil atomic.Int64 // by clock; shortly after it last served a read, and last refused one as overloaded
 	parked                 atomic.Int32 // of what it owes, the reads that have long waited for their tokens
 	askedGaps              struct{ reads, writes atomic.Int64 }
@@ -70,10 +69,9 @@ type node struct {
 }
 
 func newNode(r *region, address string) *node {
-	n := &node{region: r, address: address, wake: make(chan struct{}, 1), alarm: time.NewTimer(never)}
-	n.patience.timer = time.AfterFunc(never, func() { n.moveReadsIfOverdue(clock()) })
-	n.patience.timer.Stop() // While it runs it keeps the node, and so its client.
-	return n
+	return &node{
+		region: r, address: address, wake: make(chan struct{}, 1), alarm: time.NewTimer(never),
+	}
 }
 
 func (n *node) enqueue(k *call) {
@@ -113,12 +111,6 @@ func (n *node) release(k *call) {
 	n.owed.Add(-1)
 }
 
-// noteBytes follows each read of the node's socket.
-func (n *node) noteBytes() {
-	n.quiet.Store(0)
-	n.patience.receiving.Store(true)
-}
-
 // heard delivers a batch of responses. Those to calls that were taken back are dropped.
 func (n *node) heard(batch *pb.ResponseBatch, responses ...[]byte) {
 	n.quiet.Store(0)
@@ -130,8 +122,17 @@ func (n *node) heard(batch *pb.ResponseBatch, responses ...[]byte) {
 		n.busyUntil.Store(int64(clock() + busyMemory))
 	}
 	calls := n.takeAnswered(batch.Clock, responses)
+	now, earliest := clock(), never
+	for _, k := range calls {
+		if k != nil && k.traits.prompt {
+			earliest = min(earliest, k.left)
+		}
+	}
+	if earliest != never {
+		n.speed.observe(now - earliest)
+	}
 	n.region.crowd.leave(calls...)
-	n.deliver(calls, responses, clock())
+	n.deliver(calls, responses, now)
 	clear(calls)
 }
 
@@ -153,21 +154,11 @@ func (n *node) takeAnswered(nodeClock int64, responses [][]byte) []*call {
 			taken++
 		}
 	}
-	now, gets, longestWait := n.clock.readAt, 0, time.Duration(0)
 	for _, k := range calls {
-		if k == nil {
-			continue
-		}
-		n.bytes -= len(k.encoded)
-		if k.traits.prompt {
-			gets++
-			longestWait = max(longestWait, now-k.left)
+		if k != nil {
+			n.bytes -= len(k.encoded)
 		}
 	}
-	if gets > 0 {
-		n.speed.observe(longestWait)
-	}
-	n.patience.noteHeard(gets, longestWait, now)
 	n.owed.Add(-taken)
 	n.answered = calls
 	return calls
@@ -244,9 +235,6 @@ func (n *node) withdraw(chosen func(k *call, sent bool) bool) (unsent, sent []*c
 		if chosen(k, true) {
 			n.sent.take(id)
 			n.release(k)
-			if k.traits.prompt {
-				n.patience.gets--
-			}
 			sent = append(sent, k)
 		}
 	}

@@ -29,5 +29,5 @@ func leaderServes(replicas []*node, shard uint32, avoid *node) bool {
 		return false
 	}
 	leader := replicas[0]
-	return leader != avoid && leader.takesReads(shard) && leader.keepsUpWith(replicas, shard)
+	return leader != avoid && leader.serves(shard) && leader.keepsUpWith(replicas, shard)
 }

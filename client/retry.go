@@ -12,8 +12,7 @@ import (
 type traits struct {
 	writes, repeatable, appliedOnce, atOwner  bool
 	roams, staysOnceSent, patient, diagnostic bool
-	// prompt: a replica answers it at once, so its wait is a measure of the node. A get with a token is prompt in the
-	// region that made the token's write, once its followers have had time to get that.
+	// prompt: a replica answers it at once, so its wait is a measure of the node.
 	prompt bool
 	// ofRecords: any replica may answer it.
 	ofRecords bool
@@ -142,7 +141,7 @@ func (k *call) plan(code pb.Code, now time.Time) (pause time.Duration, again boo
 		if k.traits.ofRecords && k.attempts == 1 && k.anotherReplicaCopes() {
 			return jitter(shortestPause), true
 		}
-		return jitter(max(pause, overloadedPause)), k.cluster.budget.spend(greatestDebt)
+		return jitter(max(pause, overloadedPause)), k.cluster.budget.spend()
 	case pb.Code_CODE_UNAVAILABLE:
 		k.region.invalidateRoutes()
 		if k.misses == 0 {
@@ -181,7 +180,7 @@ func (k *call) unsent(refusal *pb.Error) {
 	k.refused(refusal)
 }
 
-// retryBudget keeps retries of shed calls, and moves of reads, to a tenth of the calls that succeed, so that they cannot
+// retryBudget keeps retries of shed calls to a tenth of the calls that succeed, so that they cannot
 // deepen an overload. It counts the debt, so that its zero value is a full budget.
 type retryBudget struct{ debt atomic.Int64 }
 
@@ -190,8 +189,6 @@ const (
 	creditPerTick   = 5 // twenty retries a second, even if nothing succeeds
 	costOfRetry     = 10
 	greatestDebt    = 500 * costOfRetry
-	// A read that may not leave an overdue replica only waits, so those stop sooner than the calls that would fail.
-	debtForMoves = greatestDebt * 3 / 4
 )
 
 func (b *retryBudget) earn(credit int64) {
@@ -200,9 +197,8 @@ func (b *retryBudget) earn(credit int64) {
 	}
 }
 
-// spend pays for one more attempt, unless the debt has reached a limit.
-func (b *retryBudget) spend(limit int64) bool {
-	if b.debt.Load() >= limit {
+func (b *retryBudget) spend() bool {
+	if b.debt.Load() >= greatestDebt {
 		return false
 	}
 	b.debt.Add(costOfRetry)

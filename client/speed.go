@@ -32,7 +32,7 @@ func (n *node) backlog() int32 { return max(0, n.owed.Load()-n.parked.Load()) }
 func (n *node) keepsUpWith(others []*node, shard uint32) bool {
 	return !slices.ContainsFunc(others, func(other *node) bool {
 		lags := n.backlog() > 2*other.backlog()+slackCalls || n.speed.get() > other.speed.get()*3/2+slackTime
-		return lags && other.takesReads(shard)
+		return lags && other.serves(shard)
 	})
 }
 
@@ -52,7 +52,7 @@ func (k *call) anotherReplicaCopes() bool {
 	replicas, shard := k.region.routes.Load().replicas(k.tenant)
 	now := int64(clock())
 	return slices.ContainsFunc(replicas, func(n *node) bool {
-		return n != k.node && n.takesReads(shard) && now < n.copesUntil.Load() && now >= n.shedsUntil.Load()
+		return n != k.node && n.serves(shard) && now < n.copesUntil.Load() && now >= n.shedsUntil.Load()
 	})
 }
 
@@ -89,7 +89,7 @@ func reader(replicas []*node, shard uint32, avoid *node) *node {
 		return nil
 	}
 	leader, followers := replicas[0], replicas[1:]
-	usable := func(n *node) bool { return n != avoid && n.takesReads(shard) }
+	usable := func(n *node) bool { return n != avoid && n.serves(shard) }
 	for _, n := range followers {
 		if n.boarding.Load() && usable(n) && n.backlog() < slackCalls {
 			return n

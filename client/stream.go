@@ -89,7 +89,7 @@ func (n *node) connect(ctx context.Context) error {
 	n.mu.Lock()
 	n.hangUp, n.clock = hangUp, nodeClock{} // Another process may have answered.
 	n.mu.Unlock()
-	c.socket.onRead = n.noteBytes
+	c.socket.onRead = func() { n.quiet.Store(0) }
 	n.heard(answer)
 	n.noteHello(answer)
 	n.broke.Store(nil)
@@ -197,7 +197,6 @@ func (n *node) nextBatch(spare []byte) []byte {
 		frame = appendRequest(frame, k.encodedFor(n.hello.Load()), n.sent.add(k), k.deadline.Sub(wall), expiry, onlyIn)
 	}
 	n.noteDeparture(now)
-	n.patience.noteSent(n.queue[:count], now)
 	n.region.crowd.depart(n.queue[:count]...)
 	n.queue = slices.Delete(n.queue, 0, count)
 	n.boarding.Store(len(n.queue) > 0)

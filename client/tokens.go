@@ -27,14 +27,6 @@ type write struct {
 	epoch, span, seq uint64
 }
 
-// region returns the one that made the write. East's epochs are odd.
-func (w write) region() pb.Region {
-	if w.epoch%2 == 1 {
-		return pb.East
-	}
-	return pb.West
-}
-
 // standsFor reports whether w survives only if the other write does, and then comes no earlier.
 func (w write) standsFor(other write) bool {
 	return w.epoch == other.epoch && w.span == other.span && w.seq >= other.seq
@@ -92,7 +84,7 @@ func (c *Client) readOnce(
 	}
 	latest := writes[len(writes)-1]
 	began := time.Now()
-	result, err := c.do(ctx, Call{Request: request(latest.token), tokenFrom: latest.region()})
+	result, err := c.do(ctx, Call{Request: request(latest.token)})
 	took := time.Since(began)
 	if ofDeletedTenant(err) {
 		c.tokens.forget(tenant, latest, nil)

@@ -30,7 +30,6 @@ type pass struct {
 	hasToken bool // a get at or after a token
 	long     bool // a list that asks for a long page
 	tried    bool // a read that the backend could not answer at once
-	cold     bool // a read that needs the disk, or may
 }
 
 // In an overload most answers are refusals, so these are made once. Nothing may change them.

@@ -101,9 +101,10 @@ type trying struct {
 	counts       counts
 	usedUp       bool     // the turn has had its time, or has made enough to send
 	rest         [][]byte // which are yet to be decoded
-	// The requests that are left for admission. Those that wait have been tried, and the cold ones need the disk.
-	waiting, cold, untried [][]byte
-	hog                    hog
+	// The requests that are left for admission. Those that wait have been tried.
+	waiting, untried [][]byte
+	hog              hog
+	needsDisk        bool // one of them does
 }
 
 // hog is a quota account whose read has turned out slow or bulky, if found is set.
@@ -197,7 +198,7 @@ func (a *attempt) takeResponse(response *pb.Response) bool {
 	case response == nil:
 		a.waiting = append(a.waiting, encoded)
 	case response == reads.AwaitsDisk:
-		a.cold = append(a.cold, encoded)
+		a.untried, a.needsDisk = append(a.untried, encoded), true
 	case a.recheck && s.keyring.Recheck(a.caller) != nil:
 		a.untried = append(a.untried, encoded)
 	default:
@@ -250,7 +251,7 @@ func (e *exchange) answerAsAdmitted(caller *pb.Credential, request *pb.Request, 
 // admitOthers returns a batch of the reads that were not answered, or nil.
 func (a *attempt) admitOthers() *batch {
 	e, untried := a.stream, [...][][]byte{a.untried, a.encoded[a.taken:], a.rest}
-	count := len(a.waiting) + len(a.cold) + len(untried[0]) + len(untried[1]) + len(untried[2])
+	count := len(a.waiting) + len(untried[0]) + len(untried[1]) + len(untried[2])
 	if count == 0 {
 		return nil
 	}
@@ -266,18 +267,11 @@ func (a *attempt) admitOthers() *batch {
 			passes = e.admitOne(passes, a.caller, bytes)
 		}
 	}
-	firstCold := len(passes)
-	for _, bytes := range a.cold {
-		passes = e.admitOne(passes, a.caller, bytes)
-	}
-	for i := firstCold; i < len(passes); i++ {
-		passes[i].cold = true
-	}
 	if len(passes) == 0 {
 		return nil
 	}
 	b := e.newBatch(a.caller, passes)
 	b.hog = a.hog
-	b.needsDisk = len(a.cold) > 0
+	b.needsDisk = a.needsDisk
 	return b
 }

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"tidewell.dev/homeport/internal/core/frontdoor/quota"
-	"tidewell.dev/homeport/internal/core/shard/reads"
 	"tidewell.dev/homeport/internal/machine"
 	"tidewell.dev/homeport/internal/node/api/gate"
 	pb "tidewell.dev/homeport/proto/homeportv1"
@@ -29,13 +28,10 @@ const (
 // tenant's pages of 4 MiB. So once a read has turned out slow or bulky, the rest of that tenant's become a task of
 // their own, which that tenant pays for. A list that asks for a long page does at once, since even the first
 // would hold up its batch for milliseconds.
-//
-// Its reads are first made promptly, as they would have been at once. Only those that turn out cold go to the back, and
-// are prefetched. In an overload every read is in a task, and to prefetch them all would halve what the node serves.
 type task struct {
 	*batch
 	account quota.Account
-	passes  []*pass // of the batch, where each must stay in its place; the cold ones come last
+	passes  []*pass // of the batch, where each must stay in its place
 	apart   bool    // it has one tenant's reads
 	// bulky is the size of the last answer, if that was bulky.
 	bulky atomic.Int64
@@ -46,21 +42,13 @@ type task struct {
 // The reads of many tenants are paid for by their connection, in an account apart from that for receiving, so that neither starves the other.
 func (b *batch) startReads(turn *gate.Turn, passes []pass) {
 	t := &task{batch: b, account: b.held.Part(^b.connection), passes: make([]*pass, 0, len(passes))}
-	var cold []*pass
-	promptly := b.server.readsPromptly()
 	for i := range passes {
-		p := &passes[i]
-		p.cold = p.cold || p.long || !promptly
-		switch {
-		case p.long:
+		if p := &passes[i]; p.long {
 			(&task{batch: b, account: p.held.Account, passes: []*pass{p}, apart: true}).start(func() {})
-		case p.cold:
-			cold = append(cold, p)
-		default:
+		} else {
 			t.passes = append(t.passes, p)
 		}
 	}
-	t.passes = append(t.passes, cold...)
 	if b.hog.found {
 		t.split(b.hog.account, b.hog.bulky)
 	}
@@ -134,17 +122,14 @@ func (t *task) read() {
 		return
 	}
 	defer t.server.store.RUnlock()
+	pending := t.prefetch()
+	if pending {
+		return
+	}
 	began := t.server.now()
 	r := reading{task: t, now: began, until: began.Add(turnTime), more: true}
 	for r.more && len(t.passes) > 0 {
-		switch {
-		case !t.passes[0].cold:
-			t.server.tryReads(r.nextRun(), r.take)
-		case t.prefetch():
-			r.more = false
-		default:
-			t.server.reader.Read(r.nextRun(), r.take)
-		}
+		t.server.reader.Read(r.nextRun(), r.take)
 	}
 	if len(r.waiting) > 0 {
 		t.server.reader.Post(t.caller.Name, r.waiting, t.reply)
@@ -159,13 +144,9 @@ type reading struct {
 	waiting    []*pb.Request // which the backend could not answer at once
 }
 
-// nextRun returns the task's next few requests, once it has refused those of them that have expired. Either all are
-// cold, or none.
+// nextRun returns the task's next few requests, once it has refused those of them that have expired.
 func (r *reading) nextRun() (run []*pb.Request) {
-	next := 1
-	for next < min(len(r.passes), runLength) && r.passes[next].cold == r.passes[0].cold {
-		next++
-	}
+	next := min(len(r.passes), runLength)
 	kept := slices.DeleteFunc(r.passes[:next], func(p *pass) bool {
 		expired := p.request.Expired(r.now.Sub(r.arrived))
 		if expired {
@@ -189,13 +170,9 @@ func (r *reading) take(response *pb.Response) bool {
 	request, account := first.request, first.held.Account
 	r.passes, first.request = r.passes[1:], nil
 	r.bulky.Store(0)
-	switch response {
-	case nil:
+	if response == nil {
 		r.waiting = append(r.waiting, request)
-	case reads.AwaitsDisk:
-		first.request, first.cold = request, true
-		r.passes = append(r.passes, first)
-	default:
+	} else {
 		response.Id = request.Id
 		r.reply(response)
 	}
@@ -218,15 +195,14 @@ func (t *task) reply(response *pb.Response) {
 	}
 }
 
-// obstacle returns why the rest of the reads will not be made, if they will not. An overload sheds none that have been
-// prefetched, since most of their work is done.
+// obstacle returns why the rest of the reads will not be made, if they will not.
 func (t *task) obstacle() *pb.Error {
 	switch waited := t.server.now().Sub(t.arrived); {
 	case t.abandoned():
 		return errGone
 	case t.frozen():
 		return errFrozen
-	case waited > quota.BurstTimeout || waited > shortTimeout && t.disk.covered <= 0 && t.server.gate.Overloaded(t.account):
+	case waited > quota.BurstTimeout || waited > shortTimeout && t.server.gate.Overloaded(t.account):
 		return errNoTime
 	}
 	return nil
