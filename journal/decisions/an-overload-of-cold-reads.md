@@ -25,6 +25,14 @@ Two nodes shared two cores, with 2.25 million records each, Zipf 0.5, and 4% of 
 | 130 | 106, 86, 57 | 130, 129, 102 |
 | 200 | 74, 72, 59 | 105, 110, 94 |
 
+**Where most reads are cold, no gain is shown, and there may be a loss.** Each is now tried once before its prefetch. With 70% of the files evicted, `f42e04d2` and `a52ef561` differ only in this and in the client.
+The host withheld 1, 2 and 1 s from the old runs, and 14, 1 and 9 s from the new, so only the middle figures are a fair pair.
+
+| | Before | After |
+|---|---|---|
+| 70,000 offered: missed, %; read p99, ms | 0, 0, 0; 69, 88, 70 | 3, 0, 1; 440, 15, 172 |
+| 110,000 offered: thousands served | 62, 76, 88 | 80, 108, 68 |
+
 ## What is left
 
 At one and a half times its capacity a node still serves a tenth to a fifth less than its best. A read that will be shed is first decoded and admitted, which took a tenth of the time, and the clients' retries add to the load.

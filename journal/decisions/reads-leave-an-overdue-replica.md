@@ -31,4 +31,6 @@ Each of six nodes was stopped every 300 ms on average, for 12 ms at the median a
 | With no pauses: server cores | 2.98, 3.00, 3.10 | 3.06, 2.99, 3.11 |
 | At 400,000 gets a second: a get's µs; the generator's cores | 6.9, 6.0, 6.9; 4.1, 4.5, 4.9 | 6.6, 6.4, 6.8; 4.4, 4.6, 4.6 |
 
-In those runs moves had a budget of their own, and only whole messages counted. The pauses are made up, and the 8 ms and the factor of two were not varied. Writes gain nothing, since only the leader can take them.
+In those runs moves had a budget of their own, and only whole messages counted. As it is now (`a52ef561` against `f42e04d2`), read p99 fell from 43, 42 and 31 ms to 6.9, 5.7 and 7.3, and server cores were 2.78, 2.85, 2.74 before and 2.99, 2.74, 3.05 after.
+
+**Not measured:** a cell of three that is overloaded with gets, where only the budget keeps moves from adding to the load. The pauses are made up, and the 8 ms and the factor of two were not varied. Writes gain nothing, since only the leader can take them.

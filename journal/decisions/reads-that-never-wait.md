@@ -77,3 +77,5 @@ A lone read takes 0.2 in all. So the gap is a small part. One process sends each
 | Two connections to a follower that one client keeps busy | Not built. It should shorten the wait of this benchmark, and of no fleet |
 
 **Wrong guesses.** That fetching a dictionary early would speed up decoding: it is bound by its instructions, and did not change. That overlapping all of a miss's pointers would halve it: with little skew a get itself fell by a quarter, and looking ahead took back over a third of that.
+
+**Looked at again at `09e76b8f`,** with `perf` on a follower that served only gets: no function had over 5.2% to itself, and the kernel had 18%. Of a list, sending was 18% and copying 11%, in no one place over 3%. Nothing more was built.
