@@ -188,7 +188,7 @@ func TestAnOverloadShedsNoReadThatHasBeenPrefetched(t *testing.T) {
 	}()
 	await(func() bool { return s.gate.Overloaded(account) })
 	// A pause of this test makes a read so old that it is shed in any case.
-	for tries := 0; tries < 100; tries++ {
+	for range 100 {
 		late := &task{batch: &batch{server: s, arrived: s.now().Add(-2 * shortTimeout)}, account: account}
 		if refusal := late.obstacle(); refusal != errNoTime {
 			t.Fatalf("a read that had waited long met %v", refusal)
