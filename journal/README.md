@@ -808,6 +808,7 @@ what that cost, which test shows it and who found it.
 - [2104. A closed item called a record absent, once the item before it was emptied](bugs/2104-an-item-called-a-record-absent.md)
 - [2105. A founder kept its own voters in another founding's group](bugs/2105-a-founder-kept-its-own-voters.md)
 - [2106. A drain cost its region the lease that the other needed](bugs/2106-a-drain-cost-the-lease-that-the-other-region-needed.md)
+- [2107. A purge was not repeated by an erased replica's successor](bugs/2107-a-purge-was-not-repeated.md)
 - [1880. A stream that ended with answers queued crashed its node](bugs/1880-a-stream-that-ended-crashed-its-node.md)
 - [1960. A record expired between two replays](bugs/1960-a-record-expired-between-two-replays.md)
 - [1961. A Python script that ended left its cluster running](bugs/1961-a-python-script-left-its-cluster-running.md)

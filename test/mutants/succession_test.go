@@ -120,6 +120,11 @@ var successionMutants = []mutant{
 		catcher{"test/stories/moves", "TestADrainKeepsItsRegionsLeaseWhileTheOtherWaits"},
 	},
 	{
+		"succession: trust an erased replica's record of a purge",
+		[]edit{{"raft/replica/purge.go", "disk.Remove(pu.ticketPath()), ", ""}},
+		catcher{"internal/core/raft/replica", "TestAnErasedReplicaLeavesNoRecordOfItsPurge"},
+	},
+	{
 		"succession: give a session to a duplicate that greets first",
 		[]edit{{"region/directory/contacts.go", " || st.runsElsewhere(from)", ""}},
 		catcher{"test/stories/copies", "TestANewControllerIgnoresTheCopiesThatItsNodeIgnores"},

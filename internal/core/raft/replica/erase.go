@@ -48,6 +48,11 @@ func (er *eraser) destroy(next successor, done func(destroyed bool)) {
 		}
 		er.whenIdle(func() {
 			er.occupy(h.m.Go, func() error {
+				if next.keys == nil {
+					if err := er.purger.forgetPurge(); err != nil {
+						return err
+					}
+				}
 				err := er.keys.Replace(next.keys)
 				if err == nil && next.load != nil {
 					next.load()
@@ -172,7 +177,13 @@ func (er *eraser) abandon(why string, caughtUp bool) {
 	er.whenIdle(func() {
 		er.state.Close()
 		er.keys.Rewind()
-		er.occupy(h.m.Go, er.keys.Save, func(err error) {
+		save := func() error {
+			if err := er.purger.forgetPurge(); err != nil {
+				return err
+			}
+			return er.keys.Save()
+		}
+		er.occupy(h.m.Go, save, func(err error) {
 			if !isDamage(err) {
 				h.must(err, "erasing a replica")
 			}

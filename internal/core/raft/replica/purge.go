@@ -84,6 +84,16 @@ func (pu *purger) ticketPath() string {
 	return pu.host.folder.Path(fmt.Sprintf("%s/%d", purgedFolder, pu.id))
 }
 
+// forgetPurge runs on a worker, as the replica is erased. Its group may have gone back to before the deletion, so that
+// the successor logs the same documents again, and then comes to the same ticket.
+func (pu *purger) forgetPurge() error {
+	disk := pu.host.folder.FS
+	if _, err := disk.Stat(pu.ticketPath()); errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	return errors.Join(disk.Remove(pu.ticketPath()), durable.SyncFolder(disk, pu.host.folder.Path(purgedFolder)))
+}
+
 func (pu *purger) beginPurge(ticket []byte) {
 	switch {
 	case ticket == nil || bytes.Equal(ticket, pu.purgedFor):
