@@ -55,6 +55,7 @@ The table has the rules as first written, and [a second reader's verdicts](#a-se
 | `unheardUntil` | The operator speaks after a word for the disks | A machine had returned under 200 ms before that word |
 | `byLaterRival` | A write is filed under the term of a takeover that preceded its answer | Its region had since taken over itself, and gave way only after that answer, to a shard that had abandoned its log. The same was allowed after old disks |
 | `refillEmptied` | A closed item says `before_omitted` | An earlier item of its tenant is emptied, and an earlier listing had the right `before` |
+| `hasUnexplainedResults` | A sequence skips numbers across one write | That write's answer has results, and the checker has dropped its request because an incomplete item is like it. No second reader has seen this rule |
 | `findSafeSince` | A write has no author, or a creation is not safe, until a status first shows the new level | An earlier status showed the old one. The upgrade had been taken for finished soon after the last such status, however long before it that was |
 
 ### A second reader's verdicts

@@ -176,7 +176,7 @@ func (k stockKeeper) checkNoGaps() {
 	onlyMoves := k.Takeovers == 0 && k.info.GetEpoch() < 1e13
 	for _, w := range k.trunk.writes {
 		var numbers map[int]uint64
-		if w != nil && len(k.itemsLike(w)) == 0 && k.onlyMoved(epoch, w.epoch) { // It is no replay.
+		if w != nil && len(k.itemsLike(w)) == 0 && !k.hasUnexplainedResults(w) && k.onlyMoved(epoch, w.epoch) { // It is no replay.
 			numbers = k.numbersOf(w)
 		}
 		if w != nil {
@@ -200,6 +200,12 @@ func (k stockKeeper) checkNoGaps() {
 			last[op.Next.Sequence] = numbers[i]
 		}
 	}
+}
+
+// hasUnexplainedResults reports whether a write was answered with results, though what it asked is not known. That is
+// forgotten for a write that an incomplete item is like (checkStock).
+func (k stockKeeper) hasUnexplainedResults(w *write) bool {
+	return k.asked(w) == nil && len(w.acks) > 0 && len(w.acks[0].Response.GetCommit().GetResults()) > 0
 }
 
 // onlyMoved reports whether the logs show a move for each epoch after one, up to another.
