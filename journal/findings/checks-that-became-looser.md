@@ -55,12 +55,12 @@ The table has the rules as first written, and [a second reader's verdicts](#a-se
 | `unheardUntil` | The operator speaks after a word for the disks | A machine had returned under 200 ms before that word |
 | `byLaterRival` | A write is filed under the term of a takeover that preceded its answer | Its region had since taken over itself, and gave way only after that answer, to a shard that had abandoned its log. The same was allowed after old disks |
 | `refillEmptied` | A closed item says `before_omitted` | An earlier item of its tenant is emptied, and an earlier listing had the right `before` |
-| `hasUnexplainedResults` | A sequence skips numbers across one write | That write's answer has results, and the checker has dropped its request because an incomplete item is like it. No second reader has seen this rule |
+| `hasUnexplainedResults` | A sequence skips numbers across one write | That write's answer has results, and the checker has dropped its request because an incomplete item is like it |
 | `findSafeSince` | A write has no author, or a creation is not safe, until a status first shows the new level | An earlier status showed the old one. The upgrade had been taken for finished soon after the last such status, however long before it that was |
 
 ### A second reader's verdicts
 
-The reader was a model that wrote none of these changes. It went by the promises and the manual. Each old rule demanded more than those do, but three new ones excused more than the table says, and were narrowed.
+The reader was a model that wrote none of these changes. It went by the promises and the manual. But for the case of `hasStalledDisk`, each old rule demanded more than those do. Three new ones excused more than the table says, and were narrowed.
 No third reader has seen the narrowing.
 
 | Rule | Why the old one was wrong | Verdict on the new one |
@@ -74,6 +74,7 @@ No third reader has seen the narrowing.
 | `byLaterRival` | A shard that abandoned its log wins against a later takeover | Stands. It is tied to that shard, and to an answer before it gave way |
 | `refillEmptied` | What an emptied item held is gone by design | Stands. Only for a closed item, and the earlier listing is judged in its place |
 | `findSafeSince` | An old level in the last status does not say when the upgrade ended | Stands. What is acknowledged between the upgrade and the next status is not judged as safe |
+| `hasUnexplainedResults` | A write of unknown request was taken to use no number | Stands. Counting begins again after that one write |
 | `missedAMachine`, while doubted | As for `missesAnotherMachine` | Stands |
 | `hasStalledDisk` | A group leaves out a node whose disk hangs | **This spares the product a fault.** The simulated operator knows of every hang, and a real one was asked only about "running nodes", which was true in seed 2600330173. A later write was left out, and the lag did not count it. `recover` now asks about hung disks too, and the promises name them. The product still does not refuse such a word, and few seeds now give one |
 
