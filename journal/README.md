@@ -818,6 +818,7 @@ what that cost, which test shows it and who found it.
 - [2081. `status --wait` did not wait for nodes that were starting](bugs/2081-status-did-not-wait-for-starting-nodes.md)
 - [2082. A ledger of wide commits could not be listed](bugs/2082-a-ledger-of-wide-commits-could-not-be-listed.md)
 - [2083. `upgrade finish` was refused just after the last restart](bugs/2083-a-finish-came-too-soon.md)
+- [2084. A scan is lost with a node that restarts](bugs/2084-a-scan-is-lost-with-a-restarted-node.md)
 - [2060. Writes waited for a snapshot that was paced as background work](bugs/2060-writes-waited-for-a-paced-snapshot.md)
 - [2131. The recorder took a move of unknown outcome for a refused one](bugs/2131-the-recorder-took-an-unknown-move-for-refused.md)
 

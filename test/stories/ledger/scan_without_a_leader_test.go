@@ -7,6 +7,7 @@ import (
 
 	"tidewell.dev/homeport/internal/core"
 	pb "tidewell.dev/homeport/proto/homeportv1"
+	"tidewell.dev/homeport/test/knownissue"
 	. "tidewell.dev/homeport/test/stories"
 )
 
@@ -60,6 +61,23 @@ func TestAScanThatIsOnlyDeclinedIsRefusedInSeconds(t *testing.T) {
 	asker.Core.Submit("test", []*pb.Request{summary}, func(r *pb.Response) { response = r.CloneVT() })
 	c.Run(40 * time.Second)
 	Equal(c, "the answer", response.GetError().GetCode(), pb.Code_CODE_UNAVAILABLE)
+}
+
+func TestAScanOutlastsTheRestartOfTheNodeThatWasAsked(t *testing.T) {
+	knownissue.Expect(t, 2084, "has no answer")
+	c := NewClusterOf(t, 6, func(config *core.Config) { config.Shards = 4 })
+	c.Run(8 * time.Second)
+	victim := c.Nodes[East][3]
+	victim.Kill()
+	answered := false
+	digest := &pb.Request{Body: &pb.Request_Digest{Digest: &pb.DigestRequest{}}}
+	c.Nodes[East][0].Core.Submit("test", []*pb.Request{digest}, func(*pb.Response) { answered = true })
+	c.Run(2 * time.Second)
+	c.RestartNode(East, victim)
+	c.Run(time.Minute)
+	if !answered {
+		t.Error("the digest has no answer")
+	}
 }
 
 func TestAScanThatIsUnderWayKeepsItsTime(t *testing.T) {
