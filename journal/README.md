@@ -257,6 +257,7 @@ sketch that we began from, and *the peak* is [benchmarks/workloads/peak.json](..
 - [What the fixes of 0.3.0 cost](findings/what-the-fixes-cost.md)
 - [Seeds that still fail](findings/seeds-that-still-fail.md)
 - [Checks that became looser](findings/checks-that-became-looser.md)
+- [The checks that CI does not run](findings/the-checks-that-ci-does-not-run.md): planted bugs, fuzzing, torture and schemathesis before 0.4.0
 - [The write tail on one machine](findings/the-tail-on-one-machine.md): the shared disk showed, and training did not
 - [Where a write waits](findings/where-a-write-waits.md): the stages of the typical and the slowest writes, the leader's loop, and three leaders a cell
 - [Seeds that asked too much](findings/seeds-that-asked-too-much.md)
@@ -820,6 +821,7 @@ what that cost, which test shows it and who found it.
 - [2083. `upgrade finish` was refused just after the last restart](bugs/2083-a-finish-came-too-soon.md)
 - [2084. A scan is lost with a node that restarts](bugs/2084-a-scan-is-lost-with-a-restarted-node.md)
 - [2060. Writes waited for a snapshot that was paced as background work](bugs/2060-writes-waited-for-a-paced-snapshot.md)
+- [2130. An election voided the word for a recovery's disks](bugs/2130-an-election-voided-the-word-for-a-recoverys-disks.md)
 - [2131. The recorder took a move of unknown outcome for a refused one](bugs/2131-the-recorder-took-an-unknown-move-for-refused.md)
 
 ## Old words and new
