@@ -25,7 +25,16 @@ Settings took turns in one cluster on an idle machine of 32 cores, for 2 s each 
 
 **We chose a share of at least 6 MiB,** with nothing else. It changes only budgets under about 480 MiB.
 
-It took three turns with the same commit without it, on 700,000 records for 7 s. That host's disk was quick, and neither refused a write.
+In the trial itself, `ce91dc63` took three turns with the same commit without it. The host withheld more time from the first two runs without.
+
+| | Without | With |
+|---|---|---|
+| Refused, % | 46, 42, 6.8 | none |
+| Write p99, ms | 4,014, 3,883, 2,507 | 102, 125, 93 |
+| Loading, s | 23, 24, 20 | 16, 16, 15 |
+| A node's most memory, MiB | 232, 231, 219 | 188, 191, 186 |
+
+An earlier trial had 700,000 records, for 7 s. That host's disk was quick, and neither refused a write.
 
 | | Without | With |
 |---|---|---|

@@ -3,7 +3,7 @@
 2027-01-10
 
 The changes that [spare small machines](where-the-time-goes.md) cost something on one machine of 32 cores. `904374fb` took turns with an earlier commit, three times.
-The first has a cause and a remedy. The last was mostly the trial's own doing. The others are not mended.
+The first is mended. The last was mostly the trial's own doing. The others are not mended.
 
 | | Against | Before | After |
 |---|---|---|---|
@@ -17,7 +17,7 @@ The first has a cause and a remedy. The last was mostly the trial's own doing. T
 ## Little memory
 
 The trial is `benchmarks/cell/run -memory 256MiB -tenants 10000 -records 1500000 -rate 40000 -seconds 10 write`. The nodes waited for checkpoints, which were so small that their syncs filled the disk.
-They are [three times as large now](../decisions/the-least-checkpoint.md). The trial depends on the host's disk, so we no longer read these runs as a bisection:
+They are [three times as large now](../decisions/the-least-checkpoint.md), and three runs refused nothing. The trial depends on the host's disk, so we no longer read these runs as a bisection:
 
 | Commit | Missed, % |
 |---|---|
