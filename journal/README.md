@@ -254,6 +254,7 @@ sketch that we began from, and *the peak* is [benchmarks/workloads/peak.json](..
 - [Six seeds with copies](findings/six-seeds-with-copies.md): what the checker did not know about giving a region up
 - [Ten thousand seeds](findings/ten-thousand-seeds.md)
 - [Earlier audits](findings/earlier-audits.md): the audit on 17 machines, and old sweeps and torture runs
+- [The callers' promises, checked under floods](findings/the-callers-promises-checked-under-floods.md): 64 runs, and the complaints that were not bugs
 - [What the fixes of 0.3.0 cost](findings/what-the-fixes-cost.md)
 - [Seeds that still fail](findings/seeds-that-still-fail.md)
 - [Checks that became looser](findings/checks-that-became-looser.md)
