@@ -39,7 +39,7 @@ A second reader, which was a model, found two other changes as strict as before.
 - `TestAReadThatIsPassedOnShowsNoLessThanBefore` has its three nodes read side by side, since twelve reads in a row fitted its window only by luck. There are still twelve, four at each node, and each must
   have the later value from West. The window is checked after each three. It still catches its planted bug.
 
-## From the last 10,000 seeds
+## From the last fresh seeds
 
 The table has the rules as first written, and [a second reader's verdicts](#a-second-readers-verdicts) follow. Each seed is in [seeds that still fail](seeds-that-still-fail.md).
 

@@ -1,47 +1,56 @@
 # Seeds that still fail
 
-On `61ca6bd4`, 3 of 1,500 fresh seeds failed. The ranges began at 150673000000, 151673000000, 152673000000, 153673000000 and 160673000000.
-Each has a story, which is marked while its bug is open.
+COUNTS
 
-| Seed | Complaint |
-|---|---|
-| 160673000272 | A deleted tenant's document is shown, after rival takeovers: [bug 1190](../bugs/1190-a-losing-creation-shielded-deleted-writes.md), since fixed |
-| 153673000190 | The regions' tables of namesakes stay different, after a takeover strands a rescue: [bug 1191](../bugs/1191-a-stranded-rescue-files-erased-writes-again.md), since fixed |
-| 160673000208 | The cluster does not settle, on disks from before its directory moved: [bug 1195](../bugs/1195-a-directory-waits-for-seats-that-it-has-left.md). It is now a listed wait, for the start of a node |
+## What stays
 
-151671100041 [has been traced](seeds-that-asked-too-much.md) to [bug 1212](../bugs/1212-a-lost-entry-holds-up-a-drain.md), which has a marked story too.
-
-Three more failed on `af4c072f`:
-
-| Seed | Complaint |
-|---|---|
-| 153677100196 | Lag is understated: [bug 1560](../bugs/1560-lag-left-out-what-former-machines-wrote.md), since fixed |
-| 395 | West does not settle: [bug 1802](../bugs/1802-a-copied-node-answered-a-former-address.md), since fixed |
-| 160677100106 | West's rejoin does not end: [bug 1803](../bugs/1803-a-moved-node-with-stale-settings-is-not-called.md), which has a marked story |
-
-## Traced at the commits where they failed
-
-Each had since taken another course. The first two pass at `b17f8949` once the fault is mended, with nothing else changed.
-
-| Seed | At | Complaint | Cause |
-|---|---|---|---|
-| 1021010250 | `b17f8949` | One value of a shard stays lost | **The fault was wrong.** After old disks one node alone had a document that an add had made, and all three of its copies there were flipped. The fault took it for sound elsewhere, since an earlier version has the same tag. It now looks for the whole document |
-| 1061003835 | `b17f8949` | Two values of a directory stay lost | **The fault was wrong.** They were audit records, at indexes 26 to 28, which only the ruined node's old disk had. A ruin now spares the last copy of one |
-| 11000013 | `64c65d0f` | West's copy of its log ends in one more expiry than East's | The regions are read in turn, and no digest covers a log. If their ends differ, the first is now read again, and the observation is repeated if it has moved |
-| 1008000002 | `92c56d7e` | Lag is understated, and 74 acknowledged writes are in no log or ledger | West had abandoned its log, East took over on a false word, and the operator kept East's side. All 78 records that West alone had were set aside. The rest had been overwritten, their tokens say `lost`, and a loss is listed, as [the promises](../../docs/reference/promises.md) say. The checker does not allow for that here, and we left it so |
-
-Seeds 142000000237 and 142000000293 failed shortly after `2f4cc2a6`, on a tree that was not recorded. Both pass at that commit, so they could not be traced.
-
-## Fresh seeds after that
-
-| Seed | At | Complaint |
+| Seed | At | Cause |
 |---|---|---|
-| 140008500015 | `c5747baa` | The checker took an expiry for the replay of a discarded delete of the same record. It no longer does |
-| 2146400022 | `2ebdd7d0` | After four overlapping sets of copies at new addresses, one node of West hears no other, and the regions do not settle. It looks like bug 1803, but was not traced |
+| 2000000010 | `8634712e` | [Bug 2102](../bugs/2102-a-replaced-replica-files-an-uncommitted-write.md), which has a marked story. A needless item comes to the ledger |
+| 151671100041 | Before `61ca6bd4` | [Bug 1212](../bugs/1212-a-lost-entry-holds-up-a-drain.md), which has a marked story. A drain waits |
+| 6 of `make simulate-load` | `ba4d4d5d` | The model. A simulated machine has one core, and a backlog's batch of 855 entries holds it for 1.3 s. Heartbeats wait, so the region changed leaders for 14 s, and a read was missed. A real node applies a hundred times faster, and off its loop. Half of eight such runs still change leaders at `09e76b8f`, and none fails |
 
-Two more did not settle on a tree shortly after `aa48970d`. In 2001100028 a copy waits for its directory, much as in 2146400022. In 10020007100015, after many false words, East waits for `homeport recover` and says so, where the simulator expected it to need no operator. Neither was traced further.
+Seeds 142000000237 and 142000000293 failed on a tree that was not recorded, and could not be traced.
 
-## Not traced
+## Bugs of the product
 
-Seed 184192 fails at `ff4d1493`, alone of the 200 from 184000. It has two sites, lost disks and false words. East goes on from old disks, and stays fenced with `predecessor_may_run`,
-where the checker expects it to settle with no operator. The run ends there, so its answers were not checked to the end.
+Each has a test that failed before its fix.
+
+| Seeds | Bug |
+|---|---|
+| 10073010310055 | [2100](../bugs/2100-a-check-passed-on-another-document.md): before an upgrade was finished, a replay passed a check that it should have failed |
+| 130601810743, 112000810897, 81146811231, 150001811379 | [2101](../bugs/2101-a-page-understated-its-lag-before-a-takeover.md): the feed understated its lag |
+| 10033011311707 | [2104](../bugs/2104-an-item-called-a-record-absent.md): a closed item gave a wrong `before` |
+| 44018330050 | [2105](../bugs/2105-a-founder-kept-its-own-voters.md): a replica had the wrong voters |
+| 10191000312045 | [2106](../bugs/2106-a-drain-cost-the-lease-that-the-other-region-needed.md): both regions stopped |
+| 311237 of `TestSmallDisks` | [2103](../bugs/2103-a-full-follower-waited-for-room-for-the-log.md): a follower stayed behind |
+| 160677100106, 2001100028, 10073501311721, and 2146400022 at `2ebdd7d0` | [1803](../bugs/1803-a-moved-node-with-stale-settings-is-not-called.md): a moved node stayed silent. Each passes with a fix that acts only after its last fault, so timing is not the reason |
+
+## Faults of the checker or the simulator
+
+[Checks that became looser](checks-that-became-looser.md#from-the-last-fresh-seeds) has each new rule. Those with a commit were tried on that commit, with nothing else changed.
+
+| Seeds | What happened |
+|---|---|
+| 3601310025 | Copies took a region's place, and an operator kept their side of the fork. Writes that the other region had shown went to the ledger, as `recover --keep` says |
+| 1008000002 at `92c56d7e` | The side of a fork that was given up had abandoned its log, so only its records were filed |
+| 70000311067 | A later rival gave way to an abandoned log, and its writes were filed under the earlier term |
+| 230018311504, and 508000001 at `8634712e` | Rivals each created a tenant, so an item was rightly refused for its number |
+| 50007310509, and 150008000022 at `e0d4d07d` | Rivals stranded a tenant's creation, whose replay has no indexes. The guide says so |
+| 10143001310475, 310008810554, 3008310938 | The checker put a lost write after another history's, which had the same number and was not replayed |
+| 10122508312803 | The checker took an upgrade for finished, since nobody had lately asked for a status |
+| 10020007100015, 62000330124, 2007312512 | On the standing word, a rebooted voter went on without one that it could not reach. That needs an operator, and the simulator sent none |
+| 184192 | The same, after a word for the disks that came 7 ms after a paused machine had woken |
+| 2600330173 | The operator vouched for the disks while they hung. A running node with a later write was left out, and the lag did not count that write. With the check of lag off, every other check passes |
+| 32010312787 | A torn write never struck. The fault could not find a segment of the Raft log that had been used again, so **no earlier run had torn one** |
+
+## Earlier
+
+| Seeds | Cause |
+|---|---|
+| 160673000272, 153673000190, 160673000208 | Bugs [1190](../bugs/1190-a-losing-creation-shielded-deleted-writes.md), [1191](../bugs/1191-a-stranded-rescue-files-erased-writes-again.md) and [1195](../bugs/1195-a-directory-waits-for-seats-that-it-has-left.md). They were 3 of 1,500 on `61ca6bd4` |
+| 153677100196, 395 | Bugs [1560](../bugs/1560-lag-left-out-what-former-machines-wrote.md) and [1802](../bugs/1802-a-copied-node-answered-a-former-address.md) |
+| 1021010250 at `b17f8949` | The fault was wrong. It flipped the last copies of a document that an add had made, since an earlier version had the same tag |
+| 1061003835 at `b17f8949` | The fault was wrong. It ruined the last copy of two audit records |
+| 11000013 at `64c65d0f` | The regions are read in turn, and a log grew by an expiry between the two. The first is now read again if their ends differ |
+| 140008500015 at `c5747baa` | The checker took an expiry for the replay of a discarded delete of the same record |
