@@ -1,6 +1,19 @@
 # Seeds that still fail
 
-COUNTS
+The last search ran 3,830 fresh seeds, of the 10,000 that were planned, since its machine was crowded. 24 failed, or one in 160: eleven for a bug of the product, and thirteen for one of the checker or the simulator.
+None lost a write. All 24 were traced and mended. The rate did not clearly fall, so expect more.
+
+| Commit | Seeds | `TestSmallDisks` | Under load | Failed |
+|---|---|---|---|---|
+| `09e76b8f` | 1,870 | 50 | 14 | 15 |
+| `137363af` | 335 | 10 | 4 | 2 |
+| `e793ad50` | 845 | 25 | 4 | 5 |
+| `41747cc5` | 145 | 0 | 0 | 1 |
+| `29dd8a7a` | 265 | 10 | 4 | 1 |
+| `ce91dc63` | 135 | 5 | 0 | 0 |
+| `46bdea5b` | 100 | 5 | 4 | 0 |
+
+Each five seeds drew their own mixture of [the ranges](../../docs/development/testing.md#the-simulator). Their last digits began at 310000, 330000, 340000 and 350000, or 500,000 above those.
 
 ## What stays
 
@@ -21,6 +34,7 @@ Each has a test that failed before its fix.
 | 10073010310055 | [2100](../bugs/2100-a-check-passed-on-another-document.md): before an upgrade was finished, a replay passed a check that it should have failed |
 | 130601810743, 112000810897, 81146811231, 150001811379 | [2101](../bugs/2101-a-page-understated-its-lag-before-a-takeover.md): the feed understated its lag |
 | 10033011311707 | [2104](../bugs/2104-an-item-called-a-record-absent.md): a closed item gave a wrong `before` |
+| 100508812971 | [2107](../bugs/2107-a-purge-was-not-repeated.md): a deletion said `purged` too soon |
 | 44018330050 | [2105](../bugs/2105-a-founder-kept-its-own-voters.md): a replica had the wrong voters |
 | 10191000312045 | [2106](../bugs/2106-a-drain-cost-the-lease-that-the-other-region-needed.md): both regions stopped |
 | 311237 of `TestSmallDisks` | [2103](../bugs/2103-a-full-follower-waited-for-room-for-the-log.md): a follower stayed behind |
@@ -38,6 +52,7 @@ Each has a test that failed before its fix.
 | 230018311504, and 508000001 at `8634712e` | Rivals each created a tenant, so an item was rightly refused for its number |
 | 50007310509, and 150008000022 at `e0d4d07d` | Rivals stranded a tenant's creation, whose replay has no indexes. The guide says so |
 | 10143001310475, 310008810554, 3008310938 | The checker put a lost write after another history's, which had the same number and was not replayed |
+| 150508313177 | The checker saw a gap in a sequence, having dropped the request of the write that took that number |
 | 10122508312803 | The checker took an upgrade for finished, since nobody had lately asked for a status |
 | 10020007100015, 62000330124, 2007312512 | On the standing word, a rebooted voter went on without one that it could not reach. That needs an operator, and the simulator sent none |
 | 184192 | The same, after a word for the disks that came 7 ms after a paused machine had woken |
