@@ -244,7 +244,7 @@ sketch that we began from, and *the peak* is [benchmarks/workloads/peak.json](..
 - [Six times the load](findings/six-times-the-load.md): the peak is held, and a region's death is not
 - [Where a loaded node's bytes are](findings/where-a-loaded-nodes-bytes-are.md): a third is the replay window
 - [What became slower](findings/what-became-slower.md): small budgets of memory, many threads, and what makes the peak's slowest writes
-- [The brief's day on the fourth release](findings/the-day-on-the-fourth-release.md)
+- [The brief's day on the fourth release](findings/the-day-on-the-fourth-release.md): twice on separate machines, an hour of the peak, and losses of power
 - [Figures up to the third release](findings/figures-of-the-third-release.md)
 - [Figures from around the first release](findings/figures-of-the-first-release.md)
 - [Where the time goes](findings/where-the-time-goes.md): the worst day on 2 x 12 machines, beside the hardware's limits

@@ -45,7 +45,7 @@ Two changes are for the returned region, whose machines were half idle. Neither 
 | Write p50 over the steady one | 1.3; 1.4; 1.2 | 1.1; 1.1; 1.2 |
 
 **On nearly full leaders a short drain is now gentler and two fifths slower, and 1.5 times the steady p99 is still missed.** A deadline binds only beyond two million events in a cell,
-or half a million stranded writes, so this shows neither. They were tested only on a simulated pipeline.
+or half a million stranded writes, so this shows neither. [At full size](../findings/the-day-on-the-fourth-release.md#the-day-on-ce91dc63) the drain met its deadline. The rejoin did not, and took 196 s.
 
 **A small rejoin hardly changed.** With a quarter of the peak, 96,000 stranded writes took 9.6, 8.6 and 8.5 s before, and 8.6, 8.3 and 8.3 after. West's pace bounds that, and nothing was read from the disk.
 Beside it, a cell of two-core nodes replayed 11,300 to 12,100 writes a second before, and 10,900 to 12,100 after, where 6,250 are needed. A replay has not been timed on separate machines.

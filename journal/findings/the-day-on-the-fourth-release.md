@@ -40,9 +40,36 @@ It ran once. No answer was wrong, no write was lost, and no alarm was false. The
 
 With no load, a replay of that whole ledger took 54 s. It made 790,000 writes again, and left open the 1.76 million that it refused. The peak had by then run over those records for another 25 minutes.
 
+## The day on `ce91dc63`
+
+It ran once, on the same machines, with the remedies above. No answer was wrong, no write was lost, and no alarm was false. **But the failback was refused,** since East was still rejoining 155 s after its return.
+`verify` took 39 s. [The report](../../benchmarks/results/2027-01-10/brief-day-ce91dc63.report.json) has the rest. The hosts differed between the two days, so a difference between the tables is no proof of a gain or a loss.
+
+| Phase | Write p50; p99, ms | Read p50; p99 | Missed | Cores | Node | Network | Withheld | Idle |
+|---|---|---|--:|--:|---|---|---|---|
+| Steady | 21; 154 | 8; 63 | none | 15.6 | 40; 29 | 25; 17 | 5; 19 | 29; 35 |
+| A machine dies | 21; 150 | 7; 58 | none | 15.7 | | | | |
+| The cut | 19; 121 | 8; 74 | none | 16.4 | 39; 32 | 21; 17 | 9; 18 | 31; 33 |
+| The drain | 33; 299 | 11; 103 | none | 22.5 | 50; 46 | 22; 17 | 8; 17 | 19; 19 |
+| The takeover | 18; 184 | 9; 88 | none | 11.9 | 46; 47 | 22; 18 | 3; 11 | 28; 23 |
+| Alone | 19; 109 | 9; 165 | none | 11.5 | 49; 47 | 22; 17 | 1; 14 | 27; 22 |
+| With little skew | 32; 187 | 21; 868 | **8.2%** | 14.8 | 61; 61 | 18; 15 | 6; 12 | 15; 12 |
+| Less a machine | 22; 113 | 11; 252 | **0.23%** | 12.0 | 53; 54 | 21; 15 | 3; 13 | 22; 17 |
+| The return, in West | 25; 141 | 13; 170 | 0.007% | 19.9 | 53; 53 | 22; 16 | 3; 15 | 21; 16 |
+
+The drain of 29.7 million events ended after 282 s, which is its deadline. The rejoin took 196 s, and not the 85 to 100 that we had expected.
+
+**Why the rejoin was slow.** West had 6 million events for East. Five million went in 75 s. The rest went at an even 9,000 a second, while East's machines were half idle and West's leaders a quarter.
+That is about the floor of `SendingPace`, 10,000, which holds while reads queue at *any* node of the sender's cell. One follower in the busiest cell had 22% withheld, and was 7% idle.
+We infer that it held its leader to the floor; the pace was not recorded. That rule is the same on `09e76b8f`, where the failback passed.
+
+**Not mended.** Sending takes the leader's time and no follower's, so its pace should follow the leader alone. And the deadlines bind only the receiver. Either change needs the whole day run again.
+
+**The steady p99 is one leader's.** It was 10% idle, and the other seven 25 to 40%. Whole cells changed leader about 120 times, the load included.
+
 ## An hour of the peak
 
-That cluster then served the peak for 16 more minutes, with no wrong answer. West's nodes had run since the load, but for the one that the day kills. These are their medians and their most, in GiB.
+The cluster of `09e76b8f` then served the peak for 16 more minutes, with no wrong answer. West's nodes had run since the load, but for the one that the day kills. These are their medians and their most, in GiB.
 
 | Minutes since the day began | 0 | 5 | 22 | 36 | 48 | 53 | 59 |
 |---|---|---|---|---|---|---|---|

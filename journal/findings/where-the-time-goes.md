@@ -63,8 +63,8 @@ Nearly all of that is waiting for a core. A node's threads together waited 1.2 t
 
 ## After the changes
 
-`short-day.json` has the same size and rates, with cuts of 90 and 40 s. This is the first run of `904374fb`; [the manual](../../docs/reference/performance.md) has three in turn with `af4c072f`.
-The whole day was not run again. The generators were 46 ms late at p99 in the steady phase, and 2 to 15 ms in the others.
+`short-day.json` has the same size and rates, with cuts of 90 and 40 s. This is the first run of `904374fb`; [three took turns](#in-turn-with-af4c072f) with `af4c072f`.
+[Later commits ran the whole day](the-day-on-the-fourth-release.md). The generators were 46 ms late at p99 in the steady phase, and 2 to 15 ms in the others.
 
 | Phase | Write p50; p99, ms | Read p50; p99 | Missed | Cores | Node | Network | Disk | Withheld | Idle |
 |---|---|---|--:|--:|---|---|---|---|---|
@@ -82,6 +82,24 @@ The whole day was not run again. The generators were 46 ms late at p99 in the st
 |---|--:|--:|--:|--:|---|
 | 2.3 million events drain | 1 s | 10 s | 14 | 23 | More work: it was shard 2, which had 2.5 times the backlog of any other |
 | 510,000 writes reach the ledgers | 1 s | 12 s | 12 | 20 | The same shard |
+
+### In turn with af4c072f
+
+0.3.0 is `af4c072f`. 0.4.0 is `38537cda` in the first run, and `904374fb` in the others; in the third a generator stalled during the takeover. The targets are scaled to the short cuts, and a share of under 0.01% is shown as 0.
+
+| | 0.3.0 | 0.4.0 | Target |
+|---|---|---|---|
+| Missed, %: with both regions up | 0; 0; 0.36 | 0; 0; 0 | none: met |
+| In the takeover | 4.1; 0; 6.3 | 0; 0; 0 | none: met |
+| Alone | 0.29; 0; 4 | 0; 0; 0 | none: met |
+| Alone, with little skew | 11; 3.2; 9.9 | 6.2; 0; 0 | none: **missed** in one |
+| Alone, less a machine | 2.2; 1; 0.54 | 0; 0; 0.26 | none: **missed** in one |
+| In the return | 1.9; 0.45; 3.2 | 0; 0; 0 | none: met |
+| Write p99, ms: in the drain | 111; 90; 208 | 83; 159; 115 | 1.5 x steady: not shown |
+| In the takeover | 729; 528; 844 | 412; 508; 1,057 | 2 x steady: **missed** |
+| 2.3 million events drain, s | 28; 16; 36 | 24; 20; 29 | 11: **missed** |
+| All tenants are writable, s | 4.4; 4.6; 4.7 | 4.5; 4.6; 4.7 | 4.5: **missed** in two |
+| 510,000 stranded writes reach both ledgers, s | 47; 41; 59 | 46; 22; 33 | 13: **missed** |
 
 ## Why the generators were late
 
