@@ -1,6 +1,20 @@
 # Seeds that still fail
 
-The last search ran 3,830 fresh seeds, of the 10,000 that were planned, since its machine was crowded. 24 failed, or one in 160: eleven for a bug of the product, and thirteen for one of the checker or the simulator.
+## Not traced
+
+3,220 fresh seeds ran on the product of `0f8f033e`, with last digits from 400005. Twelve failed, and none of them for a lost write. **None is traced or has a marked test.** `make simulate SEED=` replays each.
+
+| Seeds | What the checker says | A lead |
+|---|---|---|
+| 142007400608, 152608400729, 10080007402794, 110007402451, 110007403122, 142608402285, 91607401393, 151008401320 | A page of the feed understates its lag | A node's calendar was wrong or stepped in each, and a cursor carries times from node to node |
+| 92017401313 | The same | No calendar was wrong. It has a past, moves and an ordered failover |
+| 10083018402476 | The ledgers differ: one item's `conflict` is `written` in East and `key` in West. All else of it is equal | An upgrade of an old cluster. It may be an idempotency key that has expired in only one region |
+| 92001400271 | An item is refused for its number, which nothing else can have | It had rival takeovers and a lost disk, which the refusal names |
+| 10132007401466 | Both regions waited for `homeport recover`, though the checker expected no operator | An upgrade, with full disks |
+
+## The search before
+
+It ran 3,830 fresh seeds. 24 failed, or one in 160: eleven for a bug of the product, and thirteen for one of the checker or the simulator.
 None lost a write. All 24 were traced and mended. The rate did not clearly fall, so expect more.
 
 | Commit | Seeds | `TestSmallDisks` | Under load | Failed |

@@ -93,3 +93,10 @@ The machines' power was cut under the peak, so that they dropped what they had n
 
 An earlier run, on `465203f0`, also cut the power of everything. Both regions waited for `homeport recover`, as the manual says, and that took 16 s. No answer was wrong, but **that run has no audit.**
 The generator repeats each write whose outcome is unknown, and such repeats are refused for 80 minutes after a recovery. `homeport vouch region` would have ended that.
+
+## Not measured
+
+**984 nodes on one machine gave no figure.** `homeport local` allows 150 a region, so we widened its ports in a copy, and started all at once with two threads and 256 MiB each.
+Neither `af4c072f` nor `ce91dc63` was up after 210 s, with all 32 cores busy. We did not trace that, and nodes of the first may still have run beside the second.
+
+The comparison with PostgreSQL and Valkey, `grown.json`, a giant tenant and growth from 3 nodes to 12 were not run on this release.
