@@ -824,6 +824,10 @@ what that cost, which test shows it and who found it.
 - [2060. Writes waited for a snapshot that was paced as background work](bugs/2060-writes-waited-for-a-paced-snapshot.md)
 - [2130. An election voided the word for a recovery's disks](bugs/2130-an-election-voided-the-word-for-a-recoverys-disks.md)
 - [2131. The recorder took a move of unknown outcome for a refused one](bugs/2131-the-recorder-took-an-unknown-move-for-refused.md)
+- [2200. A page understates its lag](bugs/2200-a-page-understates-its-lag.md)
+- [2201. An item has another conflict in each region](bugs/2201-an-item-has-two-conflicts.md)
+- [2202. An item is refused for a number that is its own](bugs/2202-an-item-is-refused-for-its-number.md)
+- [2203. Both regions wait after an upgrade amid faults](bugs/2203-both-regions-wait-after-an-upgrade.md)
 
 ## Old words and new
 

@@ -61,7 +61,7 @@ The table has the rules as first written, and [a second reader's verdicts](#a-se
 ### A second reader's verdicts
 
 The reader was a model that wrote none of these changes. It went by the promises and the manual. But for the case of `hasStalledDisk`, each old rule demanded more than those do. Three new ones excused more than the table says, and were narrowed.
-No third reader has seen the narrowing.
+A third model read the narrowed `givenUpWithoutLog`, and found it tied to one shard, a rival and an operator's choice. Nobody else has read the other two narrowings.
 
 | Rule | Why the old one was wrong | Verdict on the new one |
 |---|---|---|

@@ -2,7 +2,7 @@
 
 ## Not traced
 
-3,220 fresh seeds ran on the product of `0f8f033e`, with last digits from 400005. Twelve failed, and none of them for a lost write. **None is traced or has a marked test.** `make simulate SEED=` replays each.
+3,220 fresh seeds ran on the product of `0f8f033e`, with last digits from 400005. Twelve failed, and none of them for a lost write. **None is traced.** Each kind has a marked test, as [bugs 2200 to 2203](../README.md#bugs). `make simulate SEED=` replays each.
 
 | Seeds | What the checker says | A lead |
 |---|---|---|
