@@ -828,6 +828,7 @@ what that cost, which test shows it and who found it.
 - [2201. An item has another conflict in each region](bugs/2201-an-item-has-two-conflicts.md)
 - [2202. An item is refused for a number that is its own](bugs/2202-an-item-is-refused-for-its-number.md)
 - [2203. Both regions wait after an upgrade amid faults](bugs/2203-both-regions-wait-after-an-upgrade.md)
+- [2301. Gates asked for the newest level](bugs/2301-gates-asked-for-the-newest-level.md)
 
 ## Old words and new
 

@@ -13,7 +13,7 @@ import (
 )
 
 // Name is this release, as CHANGELOG.md has it.
-const Name = "0.4.0"
+const Name = "0.5.0"
 
 // Level is a feature level. A release adds one if it has anything that the release before it would misread or ignore.
 type Level uint32
@@ -35,9 +35,16 @@ const (
 	// to the disk and to the effects of commands.
 	Rolling Level = 4
 
-	// Oldest and Newest bound the levels at which this binary can work.
+	// fifth has what release 0.5.0 changed. Code asks for each change by the name that it has in fifth.go.
+	fifth Level = 5
+
+	// Oldest and Newest bound the levels at which this binary can work. Neither says whether a feature may be used,
+	// since both change with the releases.
 	Oldest = Identities
-	Newest = Rolling
+	Newest = fifth
+
+	// Previous is the newest level of the release before this one.
+	Previous = Rolling
 
 	// OldestStored is the lowest level of a data folder that this binary opens. It first raises the folder to Oldest.
 	OldestStored = First

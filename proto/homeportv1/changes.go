@@ -86,8 +86,8 @@ func (o *LogOffsets) Covers(other *LogOffsets) bool {
 // AwaitsWalk reports whether nothing can be given from a place until a walk has begun.
 func (p *FeedPlace) AwaitsWalk() bool { return p.At == nil || p.Stale }
 
-// newFeature is as in Request.NewFeature.
-func (r *ChangesRequest) newFeature() string {
+// rollingFeature is as in Request.rollingFeature.
+func (r *ChangesRequest) rollingFeature() string {
 	switch {
 	case r.GetForArchive():
 		return "an archive"

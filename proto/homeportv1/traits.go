@@ -1,5 +1,7 @@
 package homeportv1
 
+import "tidewell.dev/homeport/internal/release"
+
 // Traits says what a request is like: who may send it, where it goes, and what may be done with it. Clients, gateways
 // and nodes all go by the one table in Request.Traits. A request has exactly one role and one route.
 type Traits uint32
@@ -192,13 +194,21 @@ func listTraits(latest, snapshot bool, cursor string) Traits {
 	return AtMoment.when(snapshot) | AtOwner.when(latest && (!snapshot || cursor == ""))
 }
 
-// NewFeature names something in a request that needs this release's newest feature level, or returns "". A node refuses
-// such a request until the cluster's upgrade is finished.
-func (r *Request) NewFeature() string {
+// NewFeature returns the feature level that a request needs, and names what in it needs that. A node refuses the request
+// until the cluster is at that level. The level is zero for a request that every level allows.
+func (r *Request) NewFeature() (release.Level, string) {
+	if feature := r.rollingFeature(); feature != "" {
+		return release.Rolling, feature
+	}
+	return 0, ""
+}
+
+// rollingFeature names something in a request that needs the level release.Rolling, or returns "".
+func (r *Request) rollingFeature() string {
 	commit := r.GetCommit()
 	switch traits := r.Traits(); {
 	case r.GetChanges() != nil:
-		return r.GetChanges().newFeature()
+		return r.GetChanges().rollingFeature()
 	case commit.GetSafe():
 		return "the durability safe"
 	case traits.Has(Defining) || r.GetList().GetIndex() != "" || len(r.GetCreateTenant().GetIndexes()) > 0:

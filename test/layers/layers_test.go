@@ -5,6 +5,7 @@ import (
 	"go/ast"
 	"go/parser"
 	"go/token"
+	"go/types"
 	"io/fs"
 	"path"
 	"path/filepath"
@@ -53,9 +54,9 @@ var rows = [][]string{
 	{"index"},
 	{"core/generation", "core/rota", "core/health", "edit", "alarm/cause"},
 	{"core/shard/ownership", "core/storage", "core/region/placement", "machine", "codec", "frames", "limits", "system/shm", "system/threads"},
-	{"alarm", "core/storage/engine", "proto", "rawjson", "release", "system/userfile", "system/logqueue", "system/usage", "system/quiet", "system/poll"},
+	{"alarm", "core/storage/engine", "proto", "rawjson", "system/userfile", "system/logqueue", "system/usage", "system/quiet", "system/poll"},
 	{"core/storage/durable", "system/osfs", "system/cores", "system/aio"},
-	{"vfs", "selfcheck", "system/cpucache"},
+	{"vfs", "release", "selfcheck", "system/cpucache"},
 }
 
 // inCore reports whether a part runs on a machine.Machine and knows no other world, so that a
@@ -157,5 +158,27 @@ func TestTheCheckerSharesNoLogicWithTheServer(t *testing.T) {
 				t.Errorf("%v: the checker imports %s", at(spec), folder)
 			}
 		}
+	})
+}
+
+// describeTheBinary are the files that say or record which levels this binary knows.
+var describeTheBinary = []string{
+	"cli/admin/version.go", "core/raft/replica/folder/folder.go", "core/region/directory/service.go", "core/shard/shard.go",
+	"machine/process/handshake.go", "node/api/build_info.go", "node/api/exchange_parcel.go",
+}
+
+// A gate that asks for the newest level closes again as soon as a release adds one.
+func TestNoFeatureIsGatedByTheNewestLevel(t *testing.T) {
+	sources(t, func(_ string, file *ast.File, at func(ast.Node) token.Position) {
+		if slices.Contains(describeTheBinary, strings.TrimPrefix(at(file).Filename, "../../internal/")) {
+			return
+		}
+		ast.Inspect(file, func(node ast.Node) bool {
+			name, ok := node.(*ast.SelectorExpr)
+			if ok && slices.Contains([]string{"release.Newest", "release.Previous"}, types.ExprString(name)) {
+				t.Errorf("%v: %s changes with each release; ask for the feature's own level", at(node), types.ExprString(name))
+			}
+			return true
+		})
 	})
 }

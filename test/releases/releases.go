@@ -17,9 +17,10 @@ var (
 	First  = Release{"0.1.0", "59cbc9ed3738f69bafd8e5649c5775566acdbc15"}
 	Second = Release{"0.2.0", "25bedfddff108500f5d8200deb08e096a0fdde27"}
 	Third  = Release{"0.3.0", "af4c072f7c4a04eaa78977a7595b86c98e9c7bf2"}
+	Fourth = Release{"0.4.0", "a0370cc68995b118820a6df699e10536ea62635f"}
 
 	// All has them in order. Add one whenever release.Name changes.
-	All = []Release{First, Second, Third}
+	All = []Release{First, Second, Third, Fourth}
 	// Previous is the one from which an upgrade must roll.
 	Previous = All[len(All)-1]
 )

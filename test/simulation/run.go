@@ -138,12 +138,10 @@ func drawRun(seed uint64, logs slog.Handler) *run {
 
 // Run simulates the cluster of one seed. What its nodes log goes to logs.
 func Run(seed uint64, logs slog.Handler) Result {
-	upgrading := seed >= firstUpgradeSeed
+	upgrade := upgradeOf(seed)
 	seed %= firstUpgradeSeed
 	r := drawRun(seed, logs)
-	if upgrading {
-		r.upgrade = &upgrade{installed: map[string]bool{}}
-	}
+	r.upgrade = upgrade
 	copies := func() { r.sufferCopies(rand.New(rand.NewPCG(seed, 81))) }
 	if kindOf(seed) >= firstLoneRiftSeed {
 		return r.through(r.sufferCopiesAlone)

@@ -90,7 +90,7 @@ func TestSeedsWithExpiry(t *testing.T) {
 
 func seedsOfEveryKind(traffic uint64) (list []uint64) {
 	for i := range max(*seeds/10, 1) {
-		kinds := []uint64{0, firstDamagingSeed, firstStorySeed, firstCopiesSeed, deletingSeeds, agedSeeds, firstUpgradeSeed}
+		kinds := []uint64{0, firstDamagingSeed, firstStorySeed, firstCopiesSeed, deletingSeeds, agedSeeds, firstUpgradeSeed, firstRollingSeed}
 		for _, kind := range append(kinds, firstFeedSeed+firstBulkSeed+firstStockSeed+firstAlikeSeed) {
 			list = append(list, traffic+kind+*from+i)
 		}
@@ -143,7 +143,7 @@ func TestSeedsWithAnUpgrade(t *testing.T) {
 	var list []uint64
 	for i := range max(*seeds/20, 1) {
 		for _, kind := range []uint64{0, everyTraffic, everyTraffic + 500_000_000, everyTraffic + firstStorySeed} {
-			list = append(list, firstUpgradeSeed+kind+*from+i)
+			list = append(list, firstUpgradeSeed+kind+*from+i, firstRollingSeed+kind+*from+i)
 		}
 	}
 	runAll(t, list)

@@ -11,23 +11,38 @@ import (
 	"tidewell.dev/homeport/test/history"
 )
 
-// The seeds from firstUpgradeSeed on repeat all the others, in a cluster that is founded at the previous release's
+// The seeds from firstUpgradeSeed on repeat all the others, in a cluster that is founded at the oldest
 // feature level. Its nodes are upgraded amid the faults, and an operator then keeps trying to finish the upgrade.
 // Both releases are this tree's code, so these runs try the rules of each level and the change between them.
 // test/upgrade runs the previous release's own binary.
 const firstUpgradeSeed = 10_000_000_000_000
 
+// The seeds from firstRollingSeed on do the same from the previous release's level.
+const firstRollingSeed = 2 * firstUpgradeSeed
+
 // upgrade is how far a run has come with one.
 type upgrade struct {
+	from release.Level
 	// installed has the names of the nodes whose next start is of the new release.
 	installed map[string]bool
 	planned   bool
 }
 
+// upgradeOf returns the upgrade that a seed's run makes, or nil.
+func upgradeOf(seed uint64) *upgrade {
+	switch {
+	case seed >= firstRollingSeed:
+		return &upgrade{from: release.Previous, installed: map[string]bool{}}
+	case seed >= firstUpgradeSeed:
+		return &upgrade{from: release.Oldest, installed: map[string]bool{}}
+	}
+	return nil
+}
+
 // newestLevelOf returns the highest level that a node's binary knows.
 func (r *run) newestLevelOf(p *process) release.Level {
 	if r.upgrade != nil && !r.upgrade.installed[p.name] {
-		return release.Oldest
+		return r.upgrade.from
 	}
 	return release.Newest
 }

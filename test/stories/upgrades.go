@@ -10,14 +10,17 @@ import (
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
-// BeforeUpgrade starts a cluster at the previous release's feature level, which it keeps until Upgrade.
+// BeforeUpgrade starts a cluster at the oldest feature level, which it keeps until Upgrade.
 func BeforeUpgrade(config *core.Config) { config.NewestLevel = release.Oldest }
+
+// AtPreviousLevel starts a cluster at the previous release's feature level, which it keeps until Upgrade.
+func AtPreviousLevel(config *core.Config) { config.NewestLevel = release.Previous }
 
 // beforeUpgrade has the name of each test that has called StartBeforeUpgrade.
 var beforeUpgrade sync.Map
 
 // StartBeforeUpgrade gives BeforeUpgrade to every cluster of a test and of its subtests, whichever helper makes it. It
-// is for a story that only the previous level can tell, such as one that creates a tenant in a cut.
+// is for a story that only the oldest level can tell, such as one that creates a tenant in a cut.
 func StartBeforeUpgrade(t *testing.T) { beforeUpgrade.Store(t.Name(), true) }
 
 func startsBeforeUpgrade(t testing.TB) bool {

@@ -19,7 +19,7 @@ func (c Cluster) DryImport(ctx context.Context, r io.Reader, refused func(*BadLi
 	if err != nil && !errors.Is(err, client.ErrForbidden) { // A tenant's own token may import, but not see the status.
 		return Totals{}, err
 	}
-	upgraded := status == nil || release.Level(status.GetVersions().GetFeatureLevel()) >= release.Newest
+	level := release.Level(status.GetVersions().GetFeatureLevel())
 	var totals Totals
 	obstacles := map[string]error{} // by tenant, and nil for one that its lines can be written to
 	for l, err := range lines(r) {
@@ -36,10 +36,10 @@ func (c Cluster) DryImport(ctx context.Context, r io.Reader, refused func(*BadLi
 			}
 			obstacles[l.Tenant] = obstacle
 		}
-		switch feature := l.request().NewFeature(); {
+		switch needed, feature := l.request().NewFeature(); {
 		case obstacle != nil:
 			refused(&BadLine{l.number, obstacle})
-		case feature != "" && !upgraded:
+		case status != nil && needed > level:
 			refused(&BadLine{l.number, fmt.Errorf("%s needs the cluster's upgrade to be finished", feature)})
 		case l.Key == "":
 			totals.Tenants++

@@ -235,3 +235,16 @@ func TestTheNewFeaturesWaitForTheUpgrade(t *testing.T) {
 	}
 	c.Converge()
 }
+
+func TestThePreviousReleasesFeaturesWorkThroughAnUpgrade(t *testing.T) {
+	c := NewCluster(t, WithOneLog, AtPreviousLevel)
+	c.Create("acme", East)
+	c.Must(East, Put("acme", "a", "1", ""))
+	for i, step := range []func(){func() {}, c.RollNodes, c.FinishUpgrade} {
+		step()
+		for _, request := range []*pb.Request{order(fmt.Sprint("b", i)), Put("acme", "ann@example.com", "1", ""), latest("a"), firstPage()} {
+			c.Insist(West, request, "")
+		}
+	}
+	c.Converge()
+}

@@ -7,7 +7,6 @@ import (
 	"tidewell.dev/homeport/internal/core/frontdoor/quota"
 	"tidewell.dev/homeport/internal/limits"
 	"tidewell.dev/homeport/internal/machine"
-	"tidewell.dev/homeport/internal/release"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
@@ -98,11 +97,5 @@ func (r *Router) begin(actor string, in intake, now machine.Instant, waited time
 
 // refusesAtThisLevel returns why the cluster's feature level does not allow a request, or nil.
 func (r *Router) refusesAtThisLevel(request *pb.Request) *pb.Error {
-	if r.Directory.Level() >= release.Newest {
-		return nil
-	}
-	if feature := request.NewFeature(); feature != "" {
-		return r.Directory.Allows(release.Newest, feature)
-	}
-	return nil
+	return r.Directory.Allows(request.NewFeature())
 }
