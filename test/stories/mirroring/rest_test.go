@@ -214,3 +214,17 @@ func TestRestingShardsGrantsAreRenewedTogether(t *testing.T) {
 	}
 	c.Must(East, Put("acme", "a", "2", ""))
 }
+
+// A region that rejoins has no lease until it has caught up, and its shards need their grants all that while.
+func TestARejoinOfManyShardsOutlastsTheirGrants(t *testing.T) {
+	c := restingCluster(t)
+	c.Freeze(East)
+	c.AwaitOwner("acme", West)
+	c.Must(West, Put("acme", "a", "2", ""))
+	c.DropFrom(West, func(topic machine.Topic, _ []byte) bool { return topic == machine.TopicMirror })
+	c.Thaw(East)
+	c.Run(2 * limits.LongestLease)
+	Equal(c, "the deposed region", c.Status(East).Deposed, East)
+	c.Reunite()
+	Equal(c, "the record", string(c.Must(East, Get("acme", "a", "")).GetGet().Value), "2")
+}

@@ -87,9 +87,8 @@ type grantee struct {
 	roster   roster
 	// editions counts those that this process has named as a leader.
 	editions uint64
-	// claimed lists the shards of the last ask, which was made at claimedAt.
-	claimed   []uint32
-	claimedAt machine.Instant
+	// claimed lists the shards of the last ask.
+	claimed []uint32
 	// reaskAt paces the asks that answers call for. Two directories may both answer each one.
 	reaskAt machine.Instant
 }
@@ -137,7 +136,7 @@ func (s *Service) AskForGrants() {
 // another node would, unless they may now do more.
 func (l *leadership) renewOwnGrants() {
 	s := l.s
-	if len(s.claimed) > rota.Few && s.m.Now().Sub(s.claimedAt) < s.config.Length.shareEvery(s.directory.Near()) {
+	if len(s.claimed) > rota.Few && s.m.Now().Sub(l.grantedOwnAt) < s.config.Length.shareEvery(s.directory.Near()) {
 		had, has := s.lastGrant(s.claimed[0]).Allowance, l.grantor.allowance()
 		if had.GetTerm() == has.Term && had.GetEpochBumps() == has.EpochBumps && !s.lacksGrants() {
 			return
@@ -149,6 +148,7 @@ func (l *leadership) renewOwnGrants() {
 func (l *leadership) grantOwnShards() {
 	s, self := l.s, l.s.m.Self()
 	asked := s.m.Now()
+	l.grantedOwnAt = asked
 	grants := l.grantor.answer(self.Name, self.Address, s.stamp(asked), s.grantAsk())
 	s.acceptGrants(asked, grants, func(d time.Duration) time.Duration { return d })
 }
@@ -157,9 +157,9 @@ func (s *Service) grantAsk() *leasepb.GrantAsk {
 	if s.claimant == nil {
 		return nil
 	}
-	s.claimed, s.claimedAt = s.claimant.Shards(), s.m.Now()
+	s.claimed = s.claimant.Shards()
 	var ask *leasepb.GrantAsk
-	if s.roster.renewable(s.claimedAt, s.claimed) {
+	if s.roster.renewable(s.m.Now(), s.claimed) {
 		ask = s.claimant.Claims(s.roster.renewals%claimParts, claimParts)
 		ask.Edition = s.roster.edition
 	} else {

@@ -33,6 +33,8 @@ type leadership struct {
 	newcomer machine.Peer
 	// told is the news that the nodes were last nudged about.
 	told []byte
+	// grantedOwnAt is when the leader last answered the ask for its own shards' grants.
+	grantedOwnAt machine.Instant
 
 	requests
 }
