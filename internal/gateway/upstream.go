@@ -75,7 +75,8 @@ func (u *upstream) Forward(
 				response := u.responseOf(result)
 				response.Id = id
 				u.bulk.end(flow, response)
-				if result.Err.GetCode() == pb.Code_CODE_UNAUTHENTICATED {
+				// A token that was made in a cut is known in one region only, so the other's word ends no other call.
+				if result.Err.GetCode() == pb.Code_CODE_UNAUTHENTICATED && onlyIn != u.region.Other() {
 					u.forget(from)
 				}
 				reply(response)

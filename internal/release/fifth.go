@@ -2,3 +2,6 @@ package release
 
 // This file names each change that release 0.5.0 made to the wire, to the disk or to the effect of an entry.
 // Below its level, this binary applies, writes and sends just what release 0.4.0 does.
+
+// SealedIdentity gives a data folder's IDENTITY a checksum.
+const SealedIdentity = fifth

@@ -1,6 +1,10 @@
 package homeportv1
 
-import "tidewell.dev/homeport/internal/release"
+import (
+	"slices"
+
+	"tidewell.dev/homeport/internal/release"
+)
 
 // Traits says what a request is like: who may send it, where it goes, and what may be done with it. Clients, gateways
 // and nodes all go by the one table in Request.Traits. A request has exactly one role and one route.
@@ -86,6 +90,18 @@ func (t Traits) when(holds bool) Traits {
 func (r *Request) Traits() Traits {
 	traits, _ := r.row()
 	return traits
+}
+
+// Roles says who may send a request. That is its kind's role, unless it sets a field that only an operator's tool needs.
+func (r *Request) Roles() Traits {
+	restoresNumbers := func(op *Op) bool { return op.GetNext().GetRestoresAbove() != 0 }
+	switch {
+	case r.GetCreateTenant().GetRestores(), slices.ContainsFunc(r.GetCommit().GetOps(), restoresNumbers):
+		return ForAdmins // Nothing brings an epoch or a number down again.
+	case r.GetChanges().GetForArchive():
+		return ForApplications
+	}
+	return r.Traits() & (ForAnyone | ForTenant | ForApplications | ForReaders | ForAdmins | ForNodes)
 }
 
 // Tenant returns the tenant that a request names, or "" if it names none.

@@ -7,6 +7,9 @@ import (
 
 	"golang.org/x/net/http2"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/encoding"
+	"google.golang.org/grpc/status"
 
 	"tidewell.dev/homeport/internal/limits"
 	"tidewell.dev/homeport/internal/node/api/conn"
@@ -245,13 +248,33 @@ func (call *grpcCall) mayLast() bool {
 
 // countStream is the interceptor of every streaming call.
 func countStream(service any, stream grpc.ServerStream, _ *grpc.StreamServerInfo, handler grpc.StreamHandler) error {
-	call := callOf(stream.Context())
-	if !call.claim() {
-		return statusOf(errGone)
+	call, err := beginCall(stream.Context())
+	if err != nil {
+		return err
 	}
 	defer call.served()
 	if !call.mayLast() {
 		return statusOf(errTooManyLasting)
 	}
 	return handler(service, stream)
+}
+
+// errCompressed has the code that gRPC gives for an encoding that it lacks.
+var errCompressed = status.Error(codes.Unimplemented, "compressed messages are not taken; send no grpc-encoding")
+
+// beginCall is the first step of every handler. Unless it fails, the handler must call served when it is done.
+//
+// A message is charged for by its bytes on the wire, so none may be inflated. Any library can register a compressor for
+// the whole process, and gRPC shows a call's encoding only here.
+func beginCall(ctx context.Context) (*grpcCall, error) {
+	call := callOf(ctx)
+	if !call.claim() {
+		return nil, statusOf(errGone)
+	}
+	stream := grpc.ServerTransportStreamFromContext(ctx).(interface{ RecvCompress() string })
+	if name := stream.RecvCompress(); name != "" && name != encoding.Identity {
+		call.served()
+		return nil, errCompressed
+	}
+	return call, nil
 }

@@ -178,9 +178,9 @@ func (w grpcWire) send(p *parcel) error             { return w.stream.SendMsg(p.
 
 func (s *Server) unary(field protoreflect.FieldDescriptor) grpc.MethodHandler {
 	return func(_ any, ctx context.Context, receive func(any) error, _ grpc.UnaryServerInterceptor) (answer any, err error) {
-		call := callOf(ctx)
-		if !call.claim() {
-			return nil, statusOf(errGone)
+		call, err := beginCall(ctx)
+		if err != nil {
+			return nil, err
 		}
 		defer call.served()
 		var received codec.Frame

@@ -7,7 +7,11 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/encoding"
+	"google.golang.org/grpc/encoding/gzip"
+	health "google.golang.org/grpc/health/grpc_health_v1"
 	reflectionpb "google.golang.org/grpc/reflection/grpc_reflection_v1"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/reflect/protoreflect"
@@ -247,4 +251,23 @@ func FuzzBatch(f *testing.F) {
 			}
 		}
 	})
+}
+
+func TestNoCompressedCallIsTaken(t *testing.T) {
+	s, _ := start(t, answering(func(*pb.Request) *pb.Response { return record([]byte("1")) }))
+	channel, ctx := dial(t, s), bearing(t, tenantToken)
+	homeport := pb.NewHomeportClient(channel)
+	for name, want := range map[string]codes.Code{encoding.Identity: codes.OK, gzip.Name: codes.Unimplemented} {
+		option, get := grpc.UseCompressor(name), &pb.GetRequest{Tenant: "acme", Key: "k"}
+		_, unary := homeport.Get(ctx, get, option)
+		_, probe := health.NewHealthClient(channel).Check(ctx, &health.HealthCheckRequest{}, option)
+		stream := must(homeport.Exchange(ctx, option))
+		_ = stream.Send(&pb.RequestBatch{Requests: []*pb.Request{{Body: &pb.Request_Get{Get: get}}}}) // Recv has its error.
+		_, streamed := stream.Recv()
+		for _, err := range []error{unary, probe, streamed} {
+			if status.Code(err) != want {
+				t.Errorf("with the encoding %s, got %v; want %v", name, err, want)
+			}
+		}
+	}
 }

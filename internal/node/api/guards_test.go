@@ -37,9 +37,9 @@ func TestNoRouteIgnoresAGuardInItsBodyOrItsHeaders(t *testing.T) {
 		if why := whyInvalid(httptest.NewRequest(method, path, strings.NewReader(`{"only_if": true}`))); !isDocument && !strings.Contains(why, "only_if") {
 			t.Errorf("%s ignored a field of its body: %q", route, why)
 		}
-		guards := []string{"If-Match", "If-Unmodified-Since"}
+		guards := []string{"If-Match", "If-Unmodified-Since", "Idempotency-Key"}
 		if method != http.MethodGet {
-			guards = append(guards, "If-None-Match", "Idempotency-Key")
+			guards = append(guards, "If-None-Match")
 		}
 		for _, guard := range guards {
 			r := httptest.NewRequest(method, path, nil)
@@ -152,5 +152,23 @@ func TestANodeRefusesARequestForTheOtherRegionAlone(t *testing.T) {
 	request.OnlyIn = pb.West
 	if _, refusal := s.admit(&pb.Credential{Role: auth.Admin}, request, 0); refusal.GetCode() != pb.Code_CODE_INVALID {
 		t.Errorf("it got %v", refusal)
+	}
+}
+
+// A client repeats a redirected request with its method, body and token, so a record's deletion could become its tenant's.
+func TestNoPathIsRedirected(t *testing.T) {
+	s, whyInvalid := gatekeeper(t)
+	for _, prefix := range []string{"", "/", "//", "/.", "/x/..", "/console/..", "/healthz/../."} {
+		for _, key := range []string{"..", ".", "", "../", "a/../.."} {
+			path := prefix + "/v1/tenants/acme/records/" + key
+			if whyInvalid(httptest.NewRequest(http.MethodDelete, "http://node"+path, nil)) == "" {
+				t.Errorf("DELETE %s was not refused as invalid", path)
+			}
+		}
+	}
+	for _, path := range []string{"//", "//healthz", "/debug/pprof", "/debug/pprof//", "/console//", "//v1/status"} {
+		if w := serveHTTP(s, httptest.NewRequest(http.MethodGet, "http://node"+path, nil)); w.Code < 400 {
+			t.Errorf("GET %s got %d", path, w.Code)
+		}
 	}
 }

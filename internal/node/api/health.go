@@ -35,9 +35,9 @@ func (s *Server) healthService() *grpc.ServiceDesc {
 
 func (s *Server) checkHealth() grpc.MethodHandler {
 	return func(_ any, ctx context.Context, receive func(any) error, _ grpc.UnaryServerInterceptor) (any, error) {
-		call := callOf(ctx)
-		if !call.claim() {
-			return nil, statusOf(errGone)
+		call, err := beginCall(ctx)
+		if err != nil {
+			return nil, err
 		}
 		defer call.served()
 		var body codec.Frame

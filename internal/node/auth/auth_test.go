@@ -2,6 +2,7 @@ package auth
 
 import (
 	"encoding/base64"
+	"slices"
 	"testing"
 
 	pb "tidewell.dev/homeport/proto/homeportv1"
@@ -49,6 +50,23 @@ func TestAReaderMayAskForADryRunButOrderNoFailover(t *testing.T) {
 		for role, allowed := range map[string]bool{Reader: dryRun, Application: false, Tenant: false} {
 			if refusal := Authorize(&pb.Credential{Role: role}, request); (refusal == nil) != allowed {
 				t.Errorf("%s, with dry_run %v: got %v", role, dryRun, refusal)
+			}
+		}
+	}
+}
+
+func TestTheFieldsOfTheOperatorsToolsNeedTheirRoles(t *testing.T) {
+	ops := []*pb.Op{{Key: "order", Value: []byte("{}")}, {Next: &pb.Next{RestoresAbove: 1 << 52}}}
+	for request, allowed := range map[*pb.Request][]string{
+		{Body: &pb.Request_Commit{Commit: &pb.CommitRequest{Tenant: "acme", Ops: ops[:1]}}}:                     {Admin, Application, Tenant},
+		{Body: &pb.Request_Commit{Commit: &pb.CommitRequest{Tenant: "acme", Ops: ops}}}:                         {Admin},
+		{Body: &pb.Request_CreateTenant{CreateTenant: &pb.CreateTenantRequest{Tenant: "acme", Restores: true}}}: {Admin},
+		{Body: &pb.Request_Changes{Changes: &pb.ChangesRequest{Tenant: new("acme"), ForArchive: true}}}:         {Admin, Application, Reader},
+	} {
+		for _, role := range []string{Admin, Application, Reader, Tenant} {
+			refusal := Authorize(&pb.Credential{Role: role, Tenant: "acme"}, request)
+			if (refusal == nil) != slices.Contains(allowed, role) {
+				t.Errorf("%v from the role %s: got %v", request, role, refusal)
 			}
 		}
 	}

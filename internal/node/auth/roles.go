@@ -19,17 +19,17 @@ const (
 
 // Authorize refuses a request that the credential does not allow.
 func Authorize(credential *pb.Credential, request *pb.Request) *pb.Error {
-	traits := request.Traits()
+	roles := request.Roles()
 	switch role := credential.Role; {
-	case role == Admin, role == Application && traits.Has(forApplications):
+	case role == Admin, role == Application && roles.Has(forApplications):
 		return nil
-	case role == Reader && traits.Has(forApplications|pb.ForReaders) && !traits.Has(pb.Writing):
+	case role == Reader && roles.Has(forApplications|pb.ForReaders) && !request.Writes():
 		return nil
 	case role == Reader:
 		return pb.Errorf(pb.Code_CODE_FORBIDDEN, "this token is a reader's, and may change nothing")
 	case role != Tenant:
 		return pb.Errorf(pb.Code_CODE_FORBIDDEN, "this needs an admin's token")
-	case traits.Has(pb.ForAnyone), traits.Has(pb.ForTenant) && isAbout(credential.Tenant, request):
+	case roles.Has(pb.ForAnyone), roles.Has(pb.ForTenant) && isAbout(credential.Tenant, request):
 		return nil
 	}
 	return pb.Errorf(pb.Code_CODE_FORBIDDEN, "this token is only for the data of tenant %q", credential.Tenant)

@@ -1,11 +1,15 @@
 package witness
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"io/fs"
 	"path/filepath"
 	"slices"
+
+	"google.golang.org/protobuf/proto"
 
 	"tidewell.dev/homeport/internal/codec"
 	"tidewell.dev/homeport/internal/core/region/lease/leasepb"
@@ -25,7 +29,8 @@ const (
 // region has begun one: see lease/retired.go.
 //
 // What the file held is used only to refuse. A grant still needs both lease records, read by this boot. So a file that
-// is old or lost costs the refusals that it would have made, and nothing else.
+// is old or lost costs the refusals that it would have made, and nothing else. A damaged one counts as lost, since it
+// could refuse a history that is not retired.
 type histories struct {
 	m machine.Machine
 	// disk is nil if the list is kept only in memory.
@@ -40,8 +45,30 @@ type histories struct {
 }
 
 func newHistories(m machine.Machine) *histories {
-	list := &leasepb.WitnessedHistories{East: &leasepb.DirectoryHistories{}, West: &leasepb.DirectoryHistories{}}
-	return &histories{m: m, list: list}
+	return &histories{m: m, list: noHistories()}
+}
+
+func noHistories() *leasepb.WitnessedHistories {
+	return &leasepb.WitnessedHistories{East: &leasepb.DirectoryHistories{}, West: &leasepb.DirectoryHistories{}}
+}
+
+func encodeHistories(list *leasepb.WitnessedHistories) []byte {
+	sealed := &leasepb.WitnessedHistories{East: list.East, West: list.West}
+	sealed.Checksum = new(crc32.ChecksumIEEE(codec.Encode(sealed)))
+	return codec.Encode(sealed)
+}
+
+// decodeHistories takes only the very bytes that this release would write for a list, or an earlier one with no checksum.
+func decodeHistories(data []byte) (*leasepb.WitnessedHistories, error) {
+	list := noHistories()
+	if err := (proto.UnmarshalOptions{Merge: true, DiscardUnknown: true}).Unmarshal(data, list); err != nil {
+		return nil, err
+	}
+	list.Checksum = nil
+	if len(data) > 0 && !bytes.Equal(data, encodeHistories(list)) && !bytes.Equal(data, codec.Encode(list)) {
+		return nil, errors.New("its checksum does not match")
+	}
+	return list, nil
 }
 
 // load reads the list from a folder, and shows that it can be written there.
@@ -54,13 +81,12 @@ func (h *histories) load(disk vfs.FS, dir string) error {
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return fmt.Errorf("reading the list of histories: %w", err)
 	}
-	read := h.list.CloneVT()
-	if err := read.UnmarshalVT(data); err != nil {
+	if read, err := decodeHistories(data); err != nil {
 		h.m.Log().Warn("the list of histories is damaged, and begins again", "file", h.path, "error", err)
 	} else {
 		h.list = read
 	}
-	if err := durable.WriteFile(disk, h.path, codec.Encode(h.list)); err != nil {
+	if err := durable.WriteFile(disk, h.path, encodeHistories(h.list)); err != nil {
 		return fmt.Errorf("writing the list of histories: %w", err)
 	}
 	return nil
@@ -112,7 +138,7 @@ func (h *histories) save() {
 		return
 	}
 	h.changed, h.saving = false, true
-	data := codec.Encode(h.list)
+	data := encodeHistories(h.list)
 	var err error
 	h.m.Go(func() { err = durable.WriteFile(h.disk, h.path, data) }, func() {
 		if err != nil && !h.failing {

@@ -73,6 +73,7 @@ func Handler(node Node, metrics, console http.Handler) http.Handler {
 	mux.Handle("GET /debug/pprof/", s.profiles(pprof.Index))
 	mux.Handle("GET /debug/pprof/profile", s.profiles(pprof.Profile))
 	mux.Handle("GET /debug/pprof/trace", s.profiles(pprof.Trace))
+	mux.HandleFunc("/debug/pprof", s.unknownPath) // ServeMux would redirect it
 	mux.HandleFunc("/", s.unknownPath)
 	return sharingStatus(unredirected(mux))
 }
@@ -104,12 +105,15 @@ func sharingStatus(next http.Handler) http.HandlerFunc {
 	}
 }
 
-// unredirected refuses a path that ServeMux would tidy and redirect: a write to the key ".." must not
+// folders are the only paths that end with a slash, besides the root.
+var folders = []string{"/console/", "/debug/pprof/"}
+
+// unredirected refuses every path that ServeMux would tidy and redirect: a write to the key ".." must not
 // become a write to something else.
 func unredirected(mux *http.ServeMux) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
-		if p := r.URL.EscapedPath(); strings.HasPrefix(p, "/v1/") && path.Clean(p) != p {
-			refuse(w, r, validate.Invalid(`a name in the path is empty, "." or ".."`))
+		if p := r.URL.EscapedPath(); path.Clean(p) != p && !slices.Contains(folders, p) {
+			refuse(w, r, validate.Invalid(`a name in the path is empty, "." or ".."; does the base URL end with a slash?`))
 			return
 		}
 		mux.ServeHTTP(w, r)

@@ -22,13 +22,13 @@ func Headers(given []string, taken func(name string) bool) *pb.Error {
 }
 
 // guards are the standard headers by which a caller limits what a request may do. Each says whether a read has nothing
-// to obey: a read applies nothing twice, and its full answer is right whatever the caller has cached.
+// to obey, since its full answer is right whatever the caller has cached.
 var guards = []struct {
 	name            string
 	needlessOnReads bool
 }{
 	{"If-Match", false}, {"If-Unmodified-Since", false}, {"Content-Range", false},
-	{"Idempotency-Key", true}, {"If-None-Match", true}, {"If-Modified-Since", true},
+	{"Idempotency-Key", false}, {"If-None-Match", true}, {"If-Modified-Since", true},
 }
 
 // Guards refuses a standard header, or such a name in gRPC's metadata, that would guard the request and is not taken.

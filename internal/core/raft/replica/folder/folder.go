@@ -13,7 +13,6 @@ package folder
 
 import (
 	"cmp"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -34,22 +33,6 @@ const (
 	Store        = "copies/store"
 	Log          = "copies/log"
 )
-
-// Identity says whose a data folder is.
-type Identity struct {
-	Format  int    `json:"format"`            // that of the highest feature level which the node has recorded
-	Release string `json:"release,omitempty"` // that wrote this, and so reads that format
-	Cluster string `json:"cluster"`
-	Region  string `json:"region"`
-	Node    string `json:"node"`
-	Shards  int    `json:"shards"` // zero if the folder does not say
-	// CopiedFrom has the clusters that the folder belonged to before a rehearsal renamed it.
-	CopiedFrom []string `json:"copied_from,omitempty"`
-}
-
-func (id Identity) String() string {
-	return fmt.Sprintf("node %q in %s of cluster %q", id.Node, id.Region, id.Cluster)
-}
 
 // Folder is a data folder that this process has locked and found to be its own.
 type Folder struct {
@@ -91,16 +74,16 @@ func (f *Folder) claim(self Identity, newest release.Level) error {
 	if err != nil {
 		return err
 	}
-	var owner Identity
 	readable := release.Range(release.OldestStored.DiskFormat(), newest.DiskFormat())
-	switch err := json.Unmarshal(text, &owner); {
-	case err != nil:
-		// Whose data this is cannot be told, so it is neither used nor thrown away.
-		return fmt.Errorf("%s is damaged; if you are sure that the folder belongs to this node, delete that one file: %w", f.Path(identityFile), err)
+	owner, err := decodeIdentity(text)
+	switch {
 	case owner.Format > newest.DiskFormat():
 		return fmt.Errorf("the data folder %s has format %d, which is too new for release %s (it reads %s). The cluster has finished an upgrade, "+
 			"and cannot go back: run release %s or the one after it", f.Dir, owner.Format, release.Name, readable,
 			owner.Release)
+	case err != nil:
+		// Whose data this is cannot be told, so it is neither used nor thrown away.
+		return fmt.Errorf("%s is damaged; if you are sure that the folder belongs to this node, delete that one file: %w", f.Path(identityFile), err)
 	case owner.Format < release.OldestStored.DiskFormat():
 		if owner.Release == release.Name { // Builds from before that release have its name too.
 			owner.Release = ""
@@ -126,11 +109,11 @@ func (f *Folder) claim(self Identity, newest release.Level) error {
 
 // WriteIdentity replaces the identity on the disk, durably. It blocks, and leaves Owner as it is.
 func (f *Folder) WriteIdentity(self Identity) error {
-	text, err := json.Marshal(self)
+	text, err := self.encode()
 	if err != nil {
 		return err
 	}
-	return durable.WriteFile(f.FS, f.Path(identityFile), append(text, '\n'))
+	return durable.WriteFile(f.FS, f.Path(identityFile), text)
 }
 
 // Path returns where a file of the folder is.

@@ -1,7 +1,6 @@
 package folder
 
 import (
-	"encoding/json"
 	"errors"
 	"fmt"
 	"slices"
@@ -31,8 +30,8 @@ func (f *Folder) rename(cluster string) error {
 	if err != nil {
 		return err
 	}
-	var owner Identity
-	if err := json.Unmarshal(text, &owner); err != nil {
+	owner, err := decodeIdentity(text)
+	if err != nil {
 		return fmt.Errorf("%s is damaged; copy the folder again: %w", f.Path(identityFile), err)
 	}
 	if owner.Cluster == cluster && len(owner.CopiedFrom) > 0 {
