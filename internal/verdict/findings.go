@@ -35,7 +35,7 @@ var findings = []finding{
 		func(r, _ *status) bool {
 			return waitsFor(r, pb.WaitFoundersMissing) && !alarm.ReleaseMismatch.In(r.GetAlarms())
 		}},
-	{Bad, "needs-a-human", "%[1]s waits for a node that is down. Start it, on an empty disk if its own is gone.",
+	{Bad, "needs-a-human", "%[1]s waits for a node that is down or stuck. Mend it, or start it on an empty disk if its own is gone.",
 		func(r, _ *status) bool { return waitsFor(r, pb.WaitNodeNeeded) }},
 	{Bad, "needs-a-human", "%[1]s waits for you. Mend what its alarms name, or run `homeport recover`.",
 		func(r, _ *status) bool { return len(r.GetWaits()) > 0 && !alarm.ReleaseMismatch.In(r.GetAlarms()) }},

@@ -76,7 +76,7 @@ A third model read the narrowed `givenUpWithoutLog`, and found it tied to one sh
 | `findSafeSince` | An old level in the last status does not say when the upgrade ended | Stands. What is acknowledged between the upgrade and the next status is not judged as safe |
 | `hasUnexplainedResults` | A write of unknown request was taken to use no number | Stands. Counting begins again after that one write |
 | `missedAMachine`, while doubted | As for `missesAnotherMachine` | Stands |
-| `hasStalledDisk` | A group leaves out a node whose disk hangs | **This spares the product a fault.** The simulated operator knows of every hang, and a real one was asked only about "running nodes", which was true in seed 2600330173. A later write was left out, and the lag did not count it. `recover` now asks about hung disks too, and the promises name them. The product still does not refuse such a word, and few seeds now give one |
+| `hasStalledDisk` | A group leaves out a node whose disk hangs | **This spares the product a fault.** The simulated operator knows of every hang, and a real one was asked only about "running nodes", which was true in seed 2600330173. A later write was left out, and the lag did not count it. `recover` now asks about hung disks too, and the promises name them. The product still does not refuse such a word, and few seeds now give one. Since [bug 2310](../bugs/2310-a-word-left-out-a-running-node.md) it does, and this allowance is gone |
 
 It also read the other changes to tests after `09e76b8f`.
 

@@ -11,7 +11,8 @@ const (
 	WaitNotFounded = "not_founded"
 	// WaitFoundersMissing says that the node knows no directory of its region, and that a new one lacks a founder.
 	WaitFoundersMissing = "founders_missing"
-	// WaitNodeNeeded says that a group elects no leader until a silent node is started. No word stands in for that.
+	// WaitNodeNeeded says that a group elects no leader until a silent node is started, or one that runs can compare logs.
+	// No word stands in for that.
 	WaitNodeNeeded = "node_needed"
 	// WaitRegionUnconfirmed says that the region may have forgotten or missed something, and the other does not answer.
 	WaitRegionUnconfirmed = "region_unconfirmed"

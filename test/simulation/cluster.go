@@ -56,8 +56,6 @@ type process struct {
 	sinceRest upsets
 	// cutOffUntil is when its last partition from all the others ends.
 	cutOffUntil time.Duration
-	// stalledUntil is when its disk last takes seconds for one operation.
-	stalledUntil time.Duration
 	// pairCutUntil is the same for a cut between it and one other machine of its region.
 	pairCutUntil time.Duration
 	boots        int

@@ -114,7 +114,6 @@ func (f *fault) hangDisks() {
 	for _, p := range victims {
 		if m := p.machine; m != nil {
 			m.HangDisk()
-			p.stalledUntil = max(p.stalledUntil, f.world.Now()+f.lasts)
 			f.later(f.lasts, m.FreeDisk)
 		}
 	}

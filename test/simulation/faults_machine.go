@@ -26,9 +26,6 @@ func (f *fault) slowDisk() {
 		m.Slowness = pick(f.rand, 50*time.Millisecond, 500*time.Millisecond, 5*time.Second)
 		m.ComputeTime = m.Slowness // as if every read missed the kernel's cache
 		f.note(f.kind, f.victim.label, "by", m.Slowness)
-		if m.Slowness > time.Second { // What begins just before the fault ends takes as long.
-			f.victim.stalledUntil = max(f.victim.stalledUntil, f.world.Now()+f.lasts+m.Slowness)
-		}
 		f.later(f.lasts, func() { m.Slowness, m.ComputeTime = time.Millisecond, sim.UsualComputeTime })
 	}
 }

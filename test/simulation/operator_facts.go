@@ -30,7 +30,7 @@ func (r *run) canHold(a recovery.Assumption) bool {
 	case recovery.DisksCurrent:
 		return r.disksCurrent(a.Region)
 	case recovery.NothingElseLeft:
-		return r.disksCurrent(a.Region) && !r.mayHaveRuinedAWrite(a.Region) || r.allPresent(a.Region) && !r.hasStalledDisk(a.Region)
+		return r.disksCurrent(a.Region) && !r.mayHaveRuinedAWrite(a.Region) || r.allPresent(a.Region)
 	case recovery.RevocationsKnown:
 		mayLack := func(v revocation) bool { return v.region != a.Region || r.mayHaveForgotten(a.Region) }
 		return !slices.ContainsFunc(r.revocations, mayLack)

@@ -111,12 +111,7 @@ func (r *run) noteReplicas(p *process, replicas []replica.ReplicaReport) {
 func (r *run) noteWordForDisks(p *process) {
 	u := &p.sinceRest
 	u.vouchedUntil = r.world.Now() + disksWordLasts
-	u.vouched = u.vouched || !r.allPresent(p.region()) || r.world.Now() < u.unheardUntil || r.hasStalledDisk(p.region())
-}
-
-// hasStalledDisk reports whether a machine may be too slow to compare logs, so that a word for the disks leaves it out.
-func (r *run) hasStalledDisk(region pb.Region) bool {
-	return slices.ContainsFunc(r.nodes[region], func(p *process) bool { return r.world.Now() < p.stalledUntil })
+	u.vouched = u.vouched || !r.allPresent(p.region()) || r.world.Now() < u.unheardUntil
 }
 
 func (r *run) noteOverlaps(region pb.Region) {

@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -30,7 +31,7 @@ func RecoverCommand() *cobra.Command {
 		Long: `Where the cluster would have to guess, it waits. This reads both regions' status, says what it would
 assume and what could be lost, asks once, and gives the words in the right order. It succeeds only
 once it has seen every tenant writable. It says nothing to a cluster that needs no word.
-Where no word can stand in for a node that is down, it names the node, and waits for you to start it.
+No word leaves out a node that runs. Where none can stand in for a node, this names it, and waits for you.
 
 If a region answers neither this command nor the other region, the plan is to take over from it.
 So in a cut it must be able to ask both, and gives no word under --region.
@@ -86,7 +87,7 @@ func (r *recoverer) recover(keep pb.Region) error {
 		step, done, err := run.Next(regions, time.Since(began))
 		r.askForNodes(run.NodesNeeded(regions, time.Since(began)))
 		if step != nil {
-			err = r.hearEveryNode()
+			err = r.hearEveryNode(*step)
 		}
 		switch {
 		case errors.Is(err, errDryRun):
@@ -107,14 +108,15 @@ func (r *recoverer) recover(keep pb.Region) error {
 
 // hearEveryNode runs before a plan is shown or a step given, since those rest on the status of one node a region.
 // It looks again before it fails, in case a directory began a history between two nodes' answers.
-func (r *recoverer) hearEveryNode() error {
+func (r *recoverer) hearEveryNode(steps ...recovery.Step) error {
 	failed := make([]error, len(r.Regions))
 	var asking sync.WaitGroup
 	for i, region := range r.Regions {
 		look := func() error {
 			ctx, cancel := context.WithTimeout(r.Ctx, session.RegionTimeout)
 			defer cancel()
-			return recovery.OneDirectory(r.Client.StatusOfEach(ctx, region))
+			statuses := r.Client.StatusOfEach(ctx, region)
+			return cmp.Or(recovery.OneDirectory(statuses), recovery.NoneLeftOut(steps, statuses))
 		}
 		asking.Go(func() {
 			if !isSilent(r.Session, region) && look() != nil {
@@ -127,7 +129,7 @@ func (r *recoverer) hearEveryNode() error {
 }
 
 func (r *recoverer) ask(plan recovery.Plan) error {
-	if err := r.hearEveryNode(); err != nil {
+	if err := r.hearEveryNode(plan.Steps...); err != nil {
 		return err
 	}
 	shown := describeRecovery(plan, time.Now())

@@ -56,6 +56,8 @@ type Step struct {
 	// letsShardsMeet says that it settles nothing between the regions' shards. No fork can show before such a step.
 	letsShardsMeet bool
 	choosesSide    bool
+	// sparesVotersOf is the region that it lets go on without its silent nodes, if any.
+	sparesVotersOf pb.Region
 }
 
 // key tells apart steps that do the same on different assumptions.

@@ -76,6 +76,7 @@ func (p planner) spareVoters(region pb.Region) Step {
 		Loses: about(region, "writes that only %[1]s's missing nodes have, "+
 			"if a running node is on an old, empty or damaged disk"),
 		letsShardsMeet: true,
+		sparesVotersOf: region,
 	}
 }
 

@@ -37,7 +37,12 @@ func (r *Region) waits() []*pb.Wait {
 			Detail: fmt.Sprintf("replicas that restarted wait for %s, which may have writes that they lack. "+
 				"Start it, on an empty disk if its own is gone", voter.Node),
 		}
-		if voter.Needed {
+		switch {
+		case voter.Runs:
+			wait.Code = pb.WaitNodeNeeded
+			wait.Detail = fmt.Sprintf("replicas that restarted wait for %s, which runs but cannot compare logs, and may have "+
+				"writes that they lack. Mend its disk or its network; if its disk is gone for good, stop it", voter.Node)
+		case voter.Needed:
 			wait.Code = pb.WaitNodeNeeded
 			wait.Detail = fmt.Sprintf("replicas that have forgotten a move can elect no leader while %s is down. "+
 				"Start it, on an empty disk if its own is gone", voter.Node)

@@ -22,7 +22,8 @@ import (
 //     says nothing of emptied disks, so each log records whether its replica has caught up since it was empty.
 //   - An operator's word on this occasion, which covers any disk (recovery_generation.go).
 //
-// Only proof rules a loss out. On either word the group's Restart is Lossy, and a loss window is reported.
+// Only proof rules a loss out. On either word the group's Restart is Lossy, and a loss window is reported. Neither
+// word covers a voter that runs, though it cannot compare logs: it may have the write, and its disk may yet answer.
 //
 // Even proof speaks only of what ran on that machine:
 //
@@ -146,7 +147,12 @@ func (vf *verifier) canSpare(node string, voters []string) bool {
 	}
 	after := vf.host.config.VouchAfter
 	silentForLong := time.Duration(waited)*tick >= after && !slices.ContainsFunc(others, vf.host.justHeard)
-	return after > 0 && silentForLong && len(vf.lacking(presumed, others)) == 0
+	return after > 0 && silentForLong && !vf.host.runs(node) && len(vf.lacking(presumed, others)) == 0
+}
+
+// vouchedGone reports whether an operator's word lets the group go on without this voter.
+func (vf *verifier) vouchedGone(node string) bool {
+	return (vf.vouched || vf.Vouched()) && !vf.host.runs(node)
 }
 
 // justHeard reports whether a peer has only just come up. This node may itself have been cut off, and be about to hear
@@ -163,7 +169,7 @@ func (vf *verifier) quorumOf(nodes []string) (present []string, enough bool) {
 	for _, node := range nodes {
 		if node == vf.host.name || vf.answer(node) != nil {
 			present = append(present, node)
-		} else if vf.host.Up(node) || !vf.vouched && !vf.Vouched() && !vf.canSpare(node, nodes) {
+		} else if vf.host.Up(node) || !vf.vouchedGone(node) && !vf.canSpare(node, nodes) {
 			enough = false
 		}
 	}
@@ -202,7 +208,7 @@ func (vf *verifier) waitsInVain(voters []string) bool {
 			return false
 		}
 		unformed := vf.bestLog.index == foundingIndex && vf.placement != nil
-		return vf.Vouched() || vf.canSpare(node, voters) || unformed && !slices.Contains(vf.placement, node)
+		return vf.Vouched() && !vf.host.runs(node) || vf.canSpare(node, voters) || unformed && !slices.Contains(vf.placement, node)
 	})
 }
 
@@ -230,6 +236,8 @@ type AwaitedVoter struct {
 	History uint64
 	// Needed says that no operator's word can stand in for the node.
 	Needed bool
+	// Runs says that the node is not silent, but cannot compare logs. No word stands in for it either.
+	Runs bool
 }
 
 // Awaited lists them all.
@@ -242,7 +250,7 @@ func (h *Host) Awaited() (awaited []AwaitedVoter) {
 		present, _ := g.verifier.quorumOf(p.voters)
 		needed := 2*len(present) > len(p.voters) && g.verifier.cannotElect(p, present)
 		for _, node := range slices.DeleteFunc(slices.Clone(p.voters), h.Up) {
-			awaited = append(awaited, AwaitedVoter{node, g.id, g.historian.newestRestartID(), needed})
+			awaited = append(awaited, AwaitedVoter{node, g.id, g.historian.newestRestartID(), needed, h.runs(node)})
 		}
 	}
 	return awaited

@@ -77,7 +77,7 @@ func (mk *memberKeeper) presumeRemoval() {
 	if len(pending) != 1 || !mk.Vouched() || mk.lead != nil || mk.log.hasGap() || mk.term() > last.term {
 		return
 	}
-	down := slices.DeleteFunc(without(membership.GetVoters(), mk.host.name), mk.host.Up)
+	down := slices.DeleteFunc(without(membership.GetVoters(), mk.host.name), mk.host.runs)
 	up, removed := without(membership.GetVoters(), down...), without(membership.GetVoters(), pending[0].Voters...)
 	if len(up) != len(down) || !slices.Contains(up, mk.host.name) || len(removed) != 1 || !slices.Contains(down, removed[0]) {
 		return

@@ -59,6 +59,12 @@ func (h *Host) Up(node string) bool {
 	return node == h.name || p != nil && p.Up()
 }
 
+// runs reports whether a node's process shows any sign of life. No word lets a group go on without such a node.
+func (h *Host) runs(node string) bool {
+	p := h.peers[raftID(node)]
+	return node == h.name || p != nil && p.Runs()
+}
+
 // HeardAt returns where another node runs, if it is Up. Its disk is then the latest that is known under its name.
 func (h *Host) HeardAt(node string) (machine.Peer, bool) {
 	p := h.peers[raftID(node)]

@@ -150,7 +150,7 @@ func (hs *historian) remainingHeirs() (heirs []*replicapb.Report, heardAll bool)
 		switch r := hs.verifier.reports[node]; {
 		case hs.host.Up(node) && r.GetEcho() == hs.verifier.nonce:
 			heirs = append(heirs, r)
-		case hs.host.Up(node) || !hs.Vouched():
+		case hs.host.runs(node) || !hs.Vouched():
 			return nil, false
 		}
 	}

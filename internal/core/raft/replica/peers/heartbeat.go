@@ -42,10 +42,12 @@ func (s *Set) Receive(from machine.Sender, body []byte) {
 	p, now := s.Meet(from.Name), s.now()
 	if heartbeat.Farewell {
 		if from.BootID == p.bootID {
+			p.runsUntil = 0
 			p.update(false, false)
 		}
 		return
 	}
+	p.runsUntil = now + Second
 	if heartbeat.Wanted {
 		p.askedUntil = now + wantedFor
 	}

@@ -46,6 +46,9 @@ type Peer struct {
 	// refusedFrom is where the peer last said that this node's name is taken, if it has. See duplicate.go.
 	refusedFrom machine.Peer
 
+	// runsUntil is when its last heartbeat, heard or not, stops showing that some process runs under its name.
+	runsUntil Ticks
+
 	heard     bool // lately
 	hearsUs   bool
 	changedAt Ticks // when it last came up or went down
@@ -83,6 +86,10 @@ func (p *Peer) InTouch() bool { return p.heard && p.hearsUs }
 
 // Heard reports whether this node hears the peer.
 func (p *Peer) Heard() bool { return p.heard }
+
+// Runs reports whether the peer has lately sent a heartbeat, even one that does not count. One whose disk hangs cannot
+// record a neighbour's new disk, and so is never Up for it.
+func (p *Peer) Runs() bool { return p.heard || p.set.now() < p.runsUntil }
 
 // JustHeard goes by the clock, since no tick passes while the process is paused.
 func (p *Peer) JustHeard() bool { return p.heard && p.set.m.Now().Sub(p.heartbeatAt) < time.Second }

@@ -1,0 +1,32 @@
+package mutants
+
+// unlistedMutants each take something that no list allows, or believe what nothing has checked.
+var unlistedMutants = []mutant{
+	{
+		"unlisted: redirect a path outside /v1/",
+		[]edit{{"../node/api/rest/rest.go", "!slices.Contains(folders, p)", `strings.HasPrefix(p, "/v1/") && slices.Contains(folders, "/console/")`}},
+		catcher{"internal/node/api", "TestNoPathIsRedirected"},
+	},
+	{
+		"unlisted: inflate a compressed call",
+		[]edit{{"../node/api/call_grpc.go", "name != encoding.Identity", "name == encoding.Identity+name"}},
+		catcher{"internal/node/api", "TestNoCompressedCallIsTaken"},
+	},
+	{
+		"unlisted: judge a role by the request's kind alone",
+		[]edit{{"../node/auth/roles.go", "request.Roles()", "request.Traits()"}},
+		catcher{"internal/node/auth", "TestTheFieldsOfTheOperatorsToolsNeedTheirRoles"},
+	},
+	{
+		"unlisted: believe a damaged list of histories",
+		[]edit{{"region/witness/histories.go", "if len(data) > 0 &&", "if false &&"}},
+		catcher{"internal/core/region/witness", "TestNoDamagedByteOfTheHistoriesIsBelieved"},
+	},
+	{
+		"unlisted: take a node that runs for a silent one",
+		[]edit{{"raft/replica/peers/peer.go", "return p.heard || p.set.now() < p.runsUntil", "return p.Up()"}},
+		catcher{"test/stories/olddisks", "TestNoWordLeavesOutANodeThatRuns"},
+	},
+}
+
+func init() { mutants = append(mutants, unlistedMutants...) }
