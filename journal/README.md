@@ -829,6 +829,11 @@ what that cost, which test shows it and who found it.
 - [2202. An item is refused for a number that is its own](bugs/2202-an-item-is-refused-for-its-number.md)
 - [2203. Both regions wait after an upgrade amid faults](bugs/2203-both-regions-wait-after-an-upgrade.md)
 - [2301. Gates asked for the newest level](bugs/2301-gates-asked-for-the-newest-level.md)
+- [2309. A record's deletion was redirected to its tenant](bugs/2309-a-records-deletion-was-redirected-to-its-tenant.md)
+- [2310. A word left out a running node](bugs/2310-a-word-left-out-a-running-node.md)
+- [2311. A tenant's token could end its numbers](bugs/2311-a-tenants-token-could-end-its-numbers.md)
+- [2342. One damaged byte at the witness fenced both regions](bugs/2342-one-damaged-byte-at-the-witness-fenced-both-regions.md)
+- [2345. Compressed calls escaped the memory budget](bugs/2345-compressed-calls-escaped-the-memory-budget.md)
 
 ## Old words and new
 
