@@ -111,6 +111,9 @@ func (n *node) sweep(now time.Time) {
 		if n.stalls(k, ticks) {
 			return true
 		}
+		if !k.traits.writes && now.After(k.expiry) {
+			return false // A scan or a page may have no further attempt, so this one's work is all that it has.
+		}
 		return !k.once && k.traits.repeatable && quiet >= k.timeout()<<min((k.attempts-1)/attemptsPerRegion, 4)
 	}, func(*call) *pb.Error {
 		return pb.Errorf(pb.Code_CODE_UNAVAILABLE, "%s did not answer in time", n.address)

@@ -17,7 +17,7 @@ func TestCallsLeaveASilentNodeWithNoFurtherWait(t *testing.T) {
 		n, ticks, left := newNode(newRegion(c, pb.East, nil), "silent"), 0, false
 		k := &call{
 			cluster: c, region: n.region, tenant: "acme", traits: traits{writes: writes, repeatable: true}, attempts: 1,
-			started: now, deadline: now.Add(time.Hour), done: func(Result) { left = true },
+			started: now, deadline: now.Add(time.Hour), expiry: now.Add(time.Hour), done: func(Result) { left = true },
 		}
 		n.sent.add(k)
 		n.owed.Add(1)
@@ -28,6 +28,20 @@ func TestCallsLeaveASilentNodeWithNoFurtherWait(t *testing.T) {
 		if ticks != want || pause > 2*shortestPause {
 			t.Errorf("a call (a write: %t) left after %d ticks, and then paused for %v", writes, ticks, pause)
 		}
+	}
+}
+
+func TestAScanThatMayNotBeRepeatedSitsThroughASilence(t *testing.T) {
+	c, now := &cluster{ctx: t.Context()}, time.Now()
+	n := newNode(newRegion(c, pb.East, nil), "busy")
+	n.sent.add(&call{
+		cluster: c, region: n.region, traits: traits{repeatable: true}, attempts: 1,
+		started: now.Add(-time.Minute), expiry: now.Add(-time.Second), deadline: now.Add(time.Hour),
+		done: func(r Result) { t.Errorf("it was given up: %v", r.Err) },
+	})
+	n.owed.Add(1)
+	for range ticksToRedial - 1 {
+		n.sweep(now)
 	}
 }
 

@@ -18,7 +18,8 @@ func VerifyCommand() *cobra.Command {
 		Long: `Has both regions scan their records, ownership and ledger. A tenant that is being written is compared
 at one and the same write, so traffic need not stop. The command fails if anything differs, as it
 will while the link is cut or a backlog drains. The replicas within each region are compared too, and one
-that differs is rebuilt. The command also fails if a replica is down, behind or damaged, and cannot be compared.`,
+that differs is rebuilt. The command also fails if a replica is down, behind or damaged, and cannot be compared.
+A shard that is too busy to answer is tried again, for as long as it has a leader in both regions.`,
 		Example: "  homeport verify\n  homeport verify --json",
 		Args:    cobra.NoArgs,
 	}

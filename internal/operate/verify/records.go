@@ -42,7 +42,9 @@ func (c *comparison) compareSnapshots(ctx context.Context, tenant string) (strin
 	}
 	soon, cancel := context.WithTimeout(ctx, arrival)
 	defer cancel()
-	if err := c.west.snapshots.Shows(soon, tenant, east.Token); err != nil {
+	if err := c.west.snapshots.Shows(soon, tenant, east.Token); isBusy(err) {
+		return "", err
+	} else if err != nil {
 		return fmt.Sprintf("west does not show east's write %d: %v", east.Seq, err), ctx.Err()
 	}
 	west, err := c.west.snapshots.Take(ctx, tenant, east.Token)
@@ -50,7 +52,7 @@ func (c *comparison) compareSnapshots(ctx context.Context, tenant string) (strin
 		return "", err
 	}
 	changes, err := east.ChangesUntil(ctx, west.Point)
-	if errors.Is(err, snapshot.ErrBroken) {
+	if errors.Is(err, snapshot.ErrBroken) || isBusy(err) {
 		return "", err
 	}
 	if err != nil {
@@ -58,6 +60,11 @@ func (c *comparison) compareSnapshots(ctx context.Context, tenant string) (strin
 	}
 	asRead := func(puts []*pb.Op) []*pb.Op { return puts }
 	return describeRecords(snapshot.Pages(ctx, east, asRead), changes, snapshot.Pages(ctx, west, asRead), west.Seq)
+}
+
+// isBusy reports whether a region gave no answer to a read, which says nothing of what it holds.
+func isBusy(err error) bool {
+	return errors.Is(err, client.ErrOverloaded) || errors.Is(err, client.ErrUnavailable)
 }
 
 // pages are a tenant's records, in the order of their keys.

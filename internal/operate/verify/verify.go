@@ -92,13 +92,18 @@ func Regions(ctx context.Context, cluster *client.Client, progress func(done, sh
 		return nil, fmt.Errorf("east has %d shards and west %d, so they are not of one cluster", east, west)
 	}
 	working, ctx := errgroup.WithContext(ctx)
-	working.Go(func() error { return c.compareReplicas(ctx, c.east, nil) })
-	working.Go(func() error { return c.compareReplicas(ctx, c.west, nil) })
-	working.Go(func() error { return eachShard(ctx, c.east.turns, c.west.turns, c.compareShard, progress) })
+	for _, r := range []region{c.east, c.west} {
+		working.Go(func() error {
+			return c.persist(ctx, nil, func(attempt *comparison) error { return attempt.compareReplicas(ctx, r, nil) })
+		})
+	}
+	compareShard := func(ctx context.Context, shard uint32) error {
+		return c.persist(ctx, &shard, func(attempt *comparison) error { return attempt.compareShard(ctx, shard) })
+	}
+	working.Go(func() error { return eachShard(ctx, c.east.turns, c.west.turns, compareShard, progress) })
 	if err := working.Wait(); err != nil {
 		return nil, err
 	}
-	c.report.Unread = slices.Compact(slices.Sorted(slices.Values(c.report.Unread)))
 	slices.SortFunc(c.report.Differences, func(a, b Difference) int { return cmp.Compare(a.Tenant, b.Tenant) })
 	return &c.report, nil
 }

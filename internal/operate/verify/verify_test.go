@@ -2,6 +2,7 @@ package verify
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"net"
 	"strings"
@@ -33,6 +34,10 @@ type scripted struct {
 	// It says that the link is down the first so many times that it is asked.
 	linkDownFor int64
 	asked       atomic.Int64
+	// It refuses its shard's comparison the first so many times, and names this leader of the shard.
+	refusesFor int64
+	refused    atomic.Int64
+	leader     string
 }
 
 func (*scripted) Soon(f func())                              { go f() }
@@ -51,7 +56,12 @@ func (s *scripted) Submit(_ string, requests []*pb.Request, reply func(*pb.Respo
 			response.Body = &pb.Response_Routes{Routes: &pb.RoutesResponse{Nodes: []*pb.RouteNode{{Grpc: s.address}}, Shards: []*pb.Route{{Copies: []uint32{0}}}}}
 		case *pb.Request_Status:
 			response.Body = &pb.Response_Status{Status: &pb.StatusResponse{ShardCount: 1, Link: &pb.Link{Up: s.asked.Add(1) > s.linkDownFor}}}
+			response.GetStatus().Shards = []*pb.ShardStatus{{Leader: s.leader}}
 		case *pb.Request_Digest:
+			if request.GetDigest().Shard != nil && request.GetDigest().Replicas && s.refused.Add(1) <= s.refusesFor {
+				response.Body = &pb.Response_Error{Error: pb.Errorf(pb.Code_CODE_FENCED, "on cue")} // The client does not hold it.
+				break
+			}
 			response.Body = &pb.Response_Digest{Digest: &pb.DigestResponse{ByTenant: []*pb.TenantDigest{{Tenant: tenant}}}}
 			response.GetDigest().Tables = []*pb.TableDigest{{Table: "settings", Digest: s.settings}}
 			if request.GetDigest().Replicas {
@@ -111,16 +121,20 @@ func TestASecondLookClearsOnlyATenantThatIsAlike(t *testing.T) {
 }
 
 func against(t *testing.T, west *scripted) *Report {
-	cluster, err := client.New(client.Config{East: (&scripted{seq: 2}).start(t), West: west.start(t), Token: adminToken})
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer cluster.Close()
-	report, err := Regions(t.Context(), cluster, func(int, int) {})
+	report, err := tryAgainst(t, west)
 	if err != nil {
 		t.Fatal(err)
 	}
 	return report
+}
+
+func tryAgainst(t *testing.T, west *scripted) (*Report, error) {
+	cluster, err := client.New(client.Config{East: (&scripted{seq: 2, leader: "east-0"}).start(t), West: west.start(t), Token: adminToken})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer cluster.Close()
+	return Regions(t.Context(), cluster, func(int, int) {})
 }
 
 func TestAReplicaThatStaysUnreadIsNoSuccess(t *testing.T) {
@@ -130,5 +144,20 @@ func TestAReplicaThatStaysUnreadIsNoSuccess(t *testing.T) {
 	}
 	if report := against(t, &scripted{seq: 2, unreadFor: 1000}); report.Verdict() == nil {
 		t.Errorf("this passes for success: %+v", report)
+	}
+}
+
+func TestABusyShardIsTriedAgainAndCountedOnce(t *testing.T) {
+	t.Parallel()
+	report := against(t, &scripted{seq: 2, leader: "west-0", refusesFor: looks + 1})
+	if report.Verdict() != nil || report.Tenants != 1 {
+		t.Errorf("the report is %+v", report)
+	}
+}
+
+func TestAShardWithNoLeaderEndsTheComparison(t *testing.T) {
+	t.Parallel()
+	if report, err := tryAgainst(t, &scripted{seq: 2, refusesFor: 1000}); !errors.Is(err, client.ErrFenced) {
+		t.Errorf("got %+v, %v", report, err)
 	}
 }
