@@ -7,17 +7,22 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+
+	"tidewell.dev/homeport/internal/release"
 )
 
 // Release is one before this tree's.
-type Release struct{ Name, Commit string }
+type Release struct {
+	Name, Commit string
+	Level        release.Level // its newest
+}
 
 // The releases.
 var (
-	First  = Release{"0.1.0", "59cbc9ed3738f69bafd8e5649c5775566acdbc15"}
-	Second = Release{"0.2.0", "25bedfddff108500f5d8200deb08e096a0fdde27"}
-	Third  = Release{"0.3.0", "af4c072f7c4a04eaa78977a7595b86c98e9c7bf2"}
-	Fourth = Release{"0.4.0", "a0370cc68995b118820a6df699e10536ea62635f"}
+	First  = Release{"0.1.0", "59cbc9ed3738f69bafd8e5649c5775566acdbc15", release.First}
+	Second = Release{"0.2.0", "25bedfddff108500f5d8200deb08e096a0fdde27", release.Histories}
+	Third  = Release{"0.3.0", "af4c072f7c4a04eaa78977a7595b86c98e9c7bf2", release.Identities}
+	Fourth = Release{"0.4.0", "a0370cc68995b118820a6df699e10536ea62635f", release.Rolling}
 
 	// All has them in order. Add one whenever release.Name changes.
 	All = []Release{First, Second, Third, Fourth}

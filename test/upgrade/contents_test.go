@@ -39,6 +39,7 @@ func (s *site) fill() {
 		s.insist("east-0", "DELETE", s.put("east-0", name, "deleted", "0").path(), "")
 		s.insist("east-0", "PUT", "/v1/tenants/"+name+"/quota", `{"max_bytes": 500000}`)
 	}
+	s.useFeatures()
 	s.run("move", "moved", "--to", "west")
 	s.run("backup", "old.backup")
 	s.run("verify")
@@ -93,9 +94,10 @@ func (s *site) expectWhatWasStored() {
 		s.expectLists(node)
 		s.expectWrites(node)
 		s.expectStranded(node)
-		harness.Eventually(s.t, "the new level is in use, with no `upgrade finish`", func() error {
+		s.expectFeatures(node)
+		harness.Eventually(s.t, "the level is in use, with no `upgrade finish`", func() error {
 			status := s.Do(node, "GET", "/v1/status", "").Body
-			if !strings.Contains(status, fmt.Sprintf(`"feature_level":%d`, release.Oldest)) {
+			if !strings.Contains(status, fmt.Sprintf(`"feature_level":%d`, max(release.Oldest, s.founder.Level))) {
 				return errors.New(status)
 			}
 			return nil
@@ -228,6 +230,7 @@ func (s *site) expectEpochsToRise(fault func() (raised []string)) {
 func (s *site) expectTheBackupToRestore() {
 	s.run("restore", "old.backup", "--yes")
 	s.run("verify")
+	s.expectFeatures("west-0")
 	for _, w := range s.writes {
 		harness.Eventually(s.t, w.path()+" is as in the backup", func() error {
 			saved, answer := w.key == "small" || w.key == "large", s.Do("west-1", "GET", w.path(), "")

@@ -10,10 +10,11 @@ import (
 	"testing"
 
 	"tidewell.dev/homeport/internal/core/shard/schema"
+	"tidewell.dev/homeport/internal/release"
 	"tidewell.dev/homeport/test/releases"
 )
 
-var stories = flag.String("stories", "Replay|Epoch|PutBack|FormerDisks|OldDisksDeletes|NeitherResolves",
+var stories = flag.String("stories", "Replay|Epoch|PutBack|FormerDisks|OldDisksDeletes|NeitherResolves|AnIndex|Indexes|Expir|Numbers",
 	`earlier releases' stories whose logs are applied again; "." for all`)
 
 // forgingStories make up a shard-wide dictionary. No binary that writes disk format 16 ever proposed one.
@@ -29,6 +30,7 @@ func TestEarlierReleasesLogsApplyAsTheyDid(t *testing.T) {
 	})
 	t.Run(releases.Second.Name, func(t *testing.T) { testItsLogs(t, releases.Second, "./test/stories/...") })
 	t.Run(releases.Third.Name, func(t *testing.T) { testItsLogs(t, releases.Third, "./test/stories/...") })
+	t.Run(releases.Fourth.Name, func(t *testing.T) { testItsLogs(t, releases.Fourth, "./test/stories/...") })
 }
 
 // testItsLogs takes the arguments with which `go test` finds the release's stories.
@@ -43,9 +45,7 @@ func testItsLogs(t *testing.T, e releases.Release, itsStories ...string) {
 	}
 
 	recording := e.CheckOut(t)
-	releases.RunIn(t, "testdata", "cp", "record.go", filepath.Join(recording, shard))
-	apply := filepath.Join(recording, shard, "apply.go")
-	rewrite(t, apply, apply, `^(func \(s \*Shard\)) Apply\(`, "$1 applyUnrecorded(")
+	addRecorder(t, e, filepath.Join(recording, shard))
 	record := []string{"env", logs, "go", "test", "-trimpath", "-count=1", "-timeout=0", "-run", *stories}
 	releases.RunIn(t, recording, append(record, itsStories...)...)
 
@@ -64,4 +64,21 @@ func testItsLogs(t *testing.T, e releases.Release, itsStories ...string) {
 		t.Fatalf("%d entries of %d were applied", len(is), len(was))
 	}
 	t.Logf("%d entries left the same bytes", len(was))
+}
+
+// addRecorder has a release's package shard record the entries that it applies.
+func addRecorder(t *testing.T, e releases.Release, shard string) {
+	recorder := filepath.Join(shard, "record.go")
+	releases.RunIn(t, "testdata", "cp", "record.go", recorder)
+	if e.Level < release.Rolling {
+		apply := filepath.Join(shard, "apply.go")
+		rewrite(t, apply, apply, `^(func \(s \*Shard\)) Apply\(`, "$1 applyUnrecorded(")
+		return
+	}
+	// The package has been divided, and the recorder's Apply hides that of an embedded part.
+	for old, divided := range map[string]string{
+		`s\.applyUnrecorded`: "s.Worker.Apply", `s\.work\.state`: "s.Work.State", `s\.m\.`: "s.M.", `s\.region`: "s.Region",
+	} {
+		rewrite(t, recorder, recorder, old, divided)
+	}
 }

@@ -29,6 +29,7 @@ type site struct {
 	writes, stranded []write
 	secrets          map[string]string // by credential
 	stored           stored
+	lastNumber       uint64
 
 	rebooted, epochsMayRise bool
 }

@@ -43,8 +43,8 @@ func testWhatItStored(t *testing.T, e releases.Release) {
 		"dated takeover, killed":       {"--no-witness", (*site).takeOverByDate, (*site).killAndSwitch},
 		"dated and rejoined, rebooted": {"--no-witness", (*site).takeOverByDateAndRejoin, (*site).rebootAndSwitch},
 	} {
-		if e == releases.Third && name == "new, one node first" {
-			continue // It rolls, as upgrade_test.go shows.
+		if e.Level >= release.Oldest && name == "new, one node first" {
+			continue // Its nodes talk to this release's. upgrade_test.go rolls from the previous one.
 		}
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -58,6 +58,9 @@ func testWhatItStored(t *testing.T, e releases.Release) {
 			s.start(s.targets...)
 			s.awaitService()
 			s.expectWhatWasStored()
+			if e == releases.Previous {
+				s.finishUpgrade()
+			}
 
 			t.Log("a takeover and a power loss, on the new release")
 			s.expectEpochsToRise(s.failOverFromWest)
@@ -109,12 +112,17 @@ func (s *site) raiseEpochs() {
 func (s *site) buildBacklog() {
 	s.Must(s.WaitServing(s.t.Context()))
 	s.epochsMayRise = false
+	setQuota := func() { s.insist("east-0", "PUT", "/v1/tenants/of-east/quota", `{"max_bytes": 2000000}`) }
+	if s.founder.Level >= release.Rolling { // A cut then refuses that.
+		setQuota()
+		setQuota = func() {}
+	}
 	s.Must(s.Cut())
 	for i := range 20 {
 		s.writes = append(s.writes,
 			s.put("east-0", "of-east", fmt.Sprint("unsent-", i), "1"), s.put("west-0", "of-west", fmt.Sprint("unsent-", i), "2"))
 	}
-	s.insist("east-0", "PUT", "/v1/tenants/of-east/quota", `{"max_bytes": 2000000}`)
+	setQuota()
 	s.insist("west-0", "DELETE", "/v1/tenants/of-west/records/large", "")
 }
 
@@ -240,6 +248,14 @@ func (s *site) awaitService() {
 		s.run("recover", "--yes")
 	}
 	s.run("status", "--wait", "80s")
+}
+
+// finishUpgrade demands that what was stored also outlasts the change of level.
+func (s *site) finishUpgrade() {
+	s.run("upgrade", "finish")
+	s.expectWrites("east-1")
+	s.expectFeatures("west-1")
+	s.run("verify")
 }
 
 func (s *site) failOverFromWest() (raised []string) {

@@ -12,19 +12,23 @@ import (
 	"testing"
 	"time"
 
-	"tidewell.dev/homeport/internal/alarm"
 	"tidewell.dev/homeport/internal/local"
 	"tidewell.dev/homeport/internal/release"
 	"tidewell.dev/homeport/test/harness"
 	"tidewell.dev/homeport/test/releases"
 )
 
-// gated has a request for each feature of this tree's newest level, which must be refused until the upgrade is finished,
-// and then succeed. The tenant "spare" is there for them to use.
-var gated = []struct {
+type request struct {
 	method, path, body string
 	headers            []string
-}{
+}
+
+// gated has a request for each feature of this tree's newest level, which must be refused until the upgrade is finished,
+// and then succeed. The tenant "spare" is there for them to use.
+var gated []request
+
+// kept has one for each feature of the previous release's level, which must work all through the upgrade.
+var kept = []request{
 	{"PUT", "/v1/tenants/spare/records/safe", "{}", []string{"Homeport-Durability", "safe"}},
 	{"PUT", "/v1/tenants/spare/records/USER%2317", "{}", nil},
 	{"GET", "/v1/tenants/spare/records/USER%2317?latest=true", "", nil},
@@ -34,7 +38,7 @@ var gated = []struct {
 	{"GET", "/v1/changes?gap=fail", "", nil},
 	{"PUT", "/v1/tenants/spare/indexes/by-no", `{"fields": ["/no"]}`, nil},
 	{"PUT", "/v1/tenants/spare/indexes/carts", `{"fields": ["/until"], "expire": true}`, nil},
-	{"GET", "/v1/tenants/spare/indexes/by-no/records", "", nil},
+	{"GET", "/v1/tenants/spare/indexes/by-no/records?latest=true", "", nil},
 	{"DELETE", "/v1/tenants/spare/indexes/by-no", "", nil},
 }
 
@@ -62,8 +66,6 @@ type cluster struct {
 	*harness.Cluster
 	t         *testing.T
 	installed releases.Link
-	// upgraded has the names of the processes that run this tree's release.
-	upgraded sync.Map
 	// gatewaysInService is locked while a gateway restarts, as a machine's programs are stopped before its gateway is.
 	gatewaysInService sync.RWMutex
 }
@@ -76,12 +78,7 @@ func (c *cluster) roll(l *load, b binary, names ...string) {
 	c.install(b)
 	for _, name := range names {
 		c.Must(c.WaitServing(c.t.Context()))
-		c.upgraded.Delete(name)
-		c.restart(name, func() {
-			if b.Release == release.Name {
-				c.upgraded.Store(name, true)
-			}
-		})
+		c.restart(name, func() {})
 		if metrics := c.Do(name, "GET", "/metrics", "").Body; !strings.Contains(metrics, `version="`+b.version()+`"`) {
 			c.t.Fatalf("the metrics of %s do not say that it runs %s", name, b.version())
 		}
@@ -147,6 +144,7 @@ func TestAClusterIsUpgradedUnderLoadAndCanGoBackUntilThatIsFinished(t *testing.T
 	some := []string{"gateway-east", "east-0", "east-1", "witness", "east-2", "west-0"}
 	c.roll(l, current, some...)
 	c.expect(oldLevel, old, current)
+	c.mustServe(kept, "east-0", "west-1", "gateway-east", "gateway-west")
 	if newLevel > oldLevel {
 		if answer := c.Do("east-0", "POST", "/v1/upgrade/finish", ""); answer.OK() == nil {
 			t.Fatal("the upgrade was finished while nodes ran the previous release")
@@ -156,10 +154,12 @@ func TestAClusterIsUpgradedUnderLoadAndCanGoBackUntilThatIsFinished(t *testing.T
 	t.Log("they go back")
 	c.roll(l, old, some...)
 	c.expect(oldLevel, old)
+	c.mustServe(kept, "east-0")
 
 	t.Log("every node is upgraded")
 	c.roll(l, current, nodes...)
 	c.expect(oldLevel, current)
+	c.mustServe(kept, "east-0", "gateway-west")
 	for _, r := range gated {
 		if answer := c.Do("east-0", r.method, r.path, r.body, r.headers...); !strings.Contains(answer.Body, "finish the upgrade first") {
 			t.Errorf("%s %s before the upgrade is finished: %+v", r.method, r.path, answer)
@@ -174,9 +174,7 @@ func TestAClusterIsUpgradedUnderLoadAndCanGoBackUntilThatIsFinished(t *testing.T
 		return nil
 	})
 	c.expect(newLevel, current)
-	for _, r := range gated {
-		c.Must(c.Do("east-0", r.method, r.path, r.body, r.headers...).OK())
-	}
+	c.mustServe(slices.Concat(kept, gated), "east-0", "gateway-west")
 	l.awaitProgress()
 	c.roll(l, current, "witness", "gateway-east", "gateway-west")
 	l.expectEveryWrite(c.Client())
@@ -187,6 +185,18 @@ func TestAClusterIsUpgradedUnderLoadAndCanGoBackUntilThatIsFinished(t *testing.T
 
 	if newLevel > oldLevel {
 		c.expectNoWayBack(old)
+	}
+}
+
+// mustServe makes the requests in turn at each process.
+func (c *cluster) mustServe(requests []request, processes ...string) {
+	c.t.Helper()
+	for _, process := range processes {
+		for _, r := range requests {
+			if answer := c.Do(process, r.method, r.path, r.body, r.headers...); answer.OK() != nil {
+				c.t.Errorf("%s answers %s %s with %+v", process, r.method, r.path, answer)
+			}
+		}
 	}
 }
 
@@ -220,14 +230,9 @@ func (c *cluster) watchForAlarms() (expectNone func()) {
 		watching.Go(func() {
 			for ; ctx.Err() == nil; time.Sleep(200 * time.Millisecond) {
 				var status struct{ Alarms []string }
-				_, wasNew := c.upgraded.Load(node)
 				answer := c.Do(node, "GET", "/v1/status", "")
-				_, isNew := c.upgraded.Load(node)
 				if answer.OK() != nil || answer.JSON(&status) != nil {
 					continue
-				}
-				if !wasNew || !isNew {
-					status.Alarms = slices.DeleteFunc(status.Alarms, isRaisedByAnyStart)
 				}
 				if len(status.Alarms) > 0 {
 					c.t.Errorf("%s raised %q in %s", node, status.Alarms, answer.Body)
@@ -242,10 +247,4 @@ func (c *cluster) watchForAlarms() (expectNone func()) {
 	}
 	c.t.Cleanup(expectNone)
 	return expectNone
-}
-
-// isRaisedByAnyStart reports whether a node of release 0.3.0 can raise an alarm for a moment at any planned restart.
-func isRaisedByAnyStart(said string) bool {
-	passing := []alarm.Code{alarm.LinkDown, alarm.NoLeader, alarm.WitnessDown, alarm.WitnessRefuses}
-	return slices.ContainsFunc(passing, func(code alarm.Code) bool { return code.In([]string{said}) })
 }
