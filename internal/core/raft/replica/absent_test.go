@@ -624,7 +624,8 @@ func TestOnlyProofRulesOutALossOrASuccessor(t *testing.T) {
 
 // a may itself have been cut off, and be about to hear c too.
 func TestAStandingWordSparesNoVoterAsAnotherIsFirstHeard(t *testing.T) {
-	c, a, _, _ := armed(t, 2*time.Second)
+	c, a, _, silent := armed(t, 2*time.Second)
+	c.kill(silent)
 	c.Run(2 * time.Second)
 	vf := a.lists[0].group.verifier
 	vf.reports["b"] = &replicapb.Report{
