@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/big"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
 )
@@ -82,5 +83,26 @@ func TestAPickerFindsWhatAConditionWould(t *testing.T) {
 		if strings.Join(got, ",") != want {
 			t.Errorf("in %s it found %q, want %s", document, got, want)
 		}
+	}
+}
+
+// A repeated name voids the results below it, and each document clears them all. So their number bounds that work.
+func TestAPickerHasOneResultForEachPathHoweverDeep(t *testing.T) {
+	const paths, depth = 32, 500
+	var picker Picker
+	for i := range paths {
+		slot, err := picker.Add(fmt.Sprint("/a/", i, strings.Repeat("/x", depth)))
+		if err != nil || slot != i {
+			t.Fatalf("path %d has the slot %d: %v", i, slot, err)
+		}
+	}
+	deep := `"a":{"7":` + strings.Repeat(`{"x":`, depth) + "42" + strings.Repeat("}", depth+1)
+	found := picker.Pick(nil, []byte("{"+deep+"}"))
+	if len(found) != paths || string(found[7]) != "42" {
+		t.Fatalf("it gave %d results for %d paths, and %q for the one that is there", len(found), paths, found[7])
+	}
+	found = picker.Pick(found, []byte("{"+deep+strings.Repeat(`,"a":0`, 170_000)+"}"))
+	if slices.ContainsFunc(found, IsScalar) {
+		t.Errorf("it found %q below a repeated name", found)
 	}
 }

@@ -68,12 +68,13 @@ func (c *Change) indexSetOf(all []*shardpb.Index) *indexSet {
 type indexRoom struct {
 	// sets are kept by the bytes that define them, so none is ever out of date, and tenants share them.
 	sets     map[string]*indexSet
+	setBytes int // of the keys of sets
 	document []byte
 	picked   [][]byte
 }
 
-// mostIndexSets bounds those that a shard keeps, and so does mostIndexSetBytes each of them.
-const mostIndexSets, mostIndexSetBytes = 64, 2 << 10
+// These bound the sets that a shard keeps, and the bytes that define them all. A set takes a few times those bytes.
+const mostIndexSets, mostIndexSetBytes = 64, 16 << 10
 
 func (c *Change) indexesToKeep(tenant string) *indexSet {
 	stored := c.Get(append(c.scratchKey(schema.Indexes), tenant...))
@@ -83,13 +84,20 @@ func (c *Change) indexesToKeep(tenant string) *indexSet {
 	var indexes shardpb.Indexes
 	c.Check(indexes.UnmarshalVT(stored))
 	set := c.indexSetOf(indexes.All)
-	if c.indexRoom.sets == nil || len(c.indexRoom.sets) == mostIndexSets {
-		c.indexRoom.sets = map[string]*indexSet{}
-	}
-	if len(stored) <= mostIndexSetBytes {
-		c.indexRoom.sets[string(stored)] = set
-	}
+	c.indexRoom.keep(stored, set)
 	return set
+}
+
+func (r *indexRoom) keep(stored []byte, set *indexSet) {
+	if len(stored) > mostIndexSetBytes {
+		return
+	}
+	if r.sets == nil || len(r.sets) == mostIndexSets || r.setBytes+len(stored) > mostIndexSetBytes {
+		r.sets = map[string]*indexSet{}
+		r.setBytes = 0
+	}
+	r.sets[string(stored)] = set
+	r.setBytes += len(stored)
 }
 
 // pick returns a document's values, which last until the next call. It returns nil if the document's dictionary is lost.
