@@ -28,7 +28,22 @@ A voter's word counts for 5 s, and is not carried forward: two machines that wer
 | File it, closed and unlisted | The ledger would keep every expired document, and each listing would pass over them. Its counts, emptying and salvage would all need a new state |
 | **Undo it, and note only where its branch began** | Chosen. Only the fork needed it: after rival takeovers, a branch that begins with expiries would seem to have seen the winner's delete. A story shows that |
 
-A stranded put over such a delete says `earlier` until the survivor has expired the record too, and then `written`. Both need force, which is never wrong, only needless.
+A stranded put over such a delete says `earlier`, and needs force, which is never wrong, only needless.
+
+## What is settled
+
+A write that puts a time off may be stranded, and its replay needs the record ([2302](../bugs/2302-expiry-deleted-a-record-whose-time-was-put-off.md)).
+
+| Option | Why not, or why |
+|---|---|
+| Wait while the count of open items falls | The fix of bug 1960. It missed the survivor, a pause, and the first 10 s after a rejoin. A timer cannot know |
+| Bring the record back when the write is replayed | The ledger would need every expired document, and readers would have seen a deletion that nobody asked for |
+| Wait until the tenant has no open item | One forgotten item would stop its expiry for good |
+| A table of open items by record | It would need a feature level, so it would protect nothing during an upgrade, and it would lack the items that were filed before. Every rejoin would write one more key for each operation |
+| **The leader waits for a complete ledger, and reads which records the open items name** | Chosen. Nothing is stored. The leader reads a page of 2,048 items in a tenant's turn, and keeps the hashes until an item is opened or the tenant has nothing due |
+
+The wait covers the survivor's own tenants too, since a rival may have taken those. The first plan read the items at each survey. With 3.9 million open, that would have been 4 GB every 10 s.
+Past 65,536 records for one index the leader keeps no hashes, and spares them all.
 
 ## What the tests found
 
@@ -48,6 +63,6 @@ write p50 and p99 were 2.3 and 6.8 ms, and 1.6 and 2.8 before. A million went in
 
 ## What is left
 
-- A survivor's expiries count among the 100,000 deletes that it keeps tombstones for. Past that, that tenant's stranded puts of new records have the conflict `unknown`.
+- Expiries after a rejoin count among the 100,000 deletes that a tenant with open items keeps tombstones for. Past that, that tenant's stranded puts of new records have the conflict `unknown`.
 - A region of one node goes by its one calendar.
 - No metric says how far behind the sweep is.

@@ -54,8 +54,8 @@ func (r *run) planCalendarSteps(plan *rand.Rand) {
 	}
 }
 
-// awaitExpiries demands that every cart goes within a minute after its time, once no fault is left. Nothing is then left to
-// expire, so the cluster can come to rest.
+// awaitExpiries demands that every cart goes within a minute after its time, once no fault is left, unless an open item
+// names it. Nothing is then left to expire, so the cluster can come to rest.
 func (r *run) awaitExpiries() {
 	if !expires(r.seed) {
 		return
@@ -68,6 +68,7 @@ func (r *run) awaitExpiries() {
 		err := r.noneDue(last)
 		if err == nil {
 			r.awaitRest("the expiries")
+			r.await("a check of the spared records", r.checkSpared)
 			return
 		}
 		if r.date().Sub(last) > time.Minute {
@@ -81,6 +82,10 @@ func (r *run) awaitExpiries() {
 func (r *run) noneDue(date time.Time) error {
 	tenants, err := r.clients.tenants(pb.East)
 	for _, t := range tenants {
+		named, err := r.namedByOpenItems(t.Name)
+		if err != nil {
+			return err
+		}
 		for _, x := range t.Indexes {
 			if !x.Expire || x.State != pb.IndexReady {
 				continue
@@ -91,11 +96,65 @@ func (r *run) noneDue(date time.Time) error {
 				return fmt.Errorf("%v", call)
 			}
 			for _, record := range call.Response.GetList().Items {
-				if history.IsDue(x.Definition(), record.Key, record.Value, date) {
+				if named[record.Key] == nil && history.IsDue(x.Definition(), record.Key, record.Value, date) {
 					return fmt.Errorf("%s has %s, %s", t.Name, record.Key, record.Value)
 				}
 			}
 		}
 	}
 	return err
+}
+
+// namedByOpenItems returns the records that a tenant's open items name, each with one such item.
+func (r *run) namedByOpenItems(tenant string) (map[string]*pb.StrandedWrite, error) {
+	named := map[string]*pb.StrandedWrite{}
+	list := &pb.ListStrandedRequest{Tenant: &tenant, State: pb.StrandedState_STRANDED_STATE_OPEN, Limit: limits.PageItems}
+	for {
+		call := r.clients.ask(pb.East, &pb.Request{Body: &pb.Request_ListStranded{ListStranded: list.CloneVT()}})
+		if !call.OK() {
+			return nil, fmt.Errorf("%v", call)
+		}
+		page := call.Response.GetListStranded()
+		for _, item := range page.Items {
+			for _, op := range item.Ops {
+				named[op.Key] = item
+			}
+			for _, op := range item.Asked {
+				named[op.Key] = item
+			}
+		}
+		if page.Next == "" {
+			return named, nil
+		}
+		list.Cursor = page.Next
+	}
+}
+
+// checkSpared demands that no expiry in force has deleted a record since a write to it was stranded, if that write is
+// still open. A write that was lost with its disks may reach the ledger at any time, so such runs show nothing.
+func (r *run) checkSpared() error {
+	if r.lostDisksOrHadFalseWord() {
+		return nil
+	}
+	byTenant := map[string]map[string]*pb.StrandedWrite{}
+	for _, x := range r.history.Expiries {
+		if byTenant[x.Tenant] == nil {
+			named, err := r.namedByOpenItems(x.Tenant)
+			if err != nil {
+				return err
+			}
+			byTenant[x.Tenant] = named
+		}
+		for _, key := range x.Keys {
+			if item := byTenant[x.Tenant][key]; item != nil && item.Epoch < x.Epoch && r.isInForce(x) {
+				r.failf("%s expired by %+v, though an open item names it: %v", key, *x, item)
+			}
+		}
+	}
+	return nil
+}
+
+func (r *run) isInForce(x *history.Expiry) bool {
+	probe := &pb.GetTenantRequest{Tenant: x.Tenant, After: &x.Token}
+	return r.clients.ask(pb.East, &pb.Request{Body: &pb.Request_GetTenant{GetTenant: probe}}).OK()
 }

@@ -53,9 +53,13 @@ func (r *run) awaitIndexes(region pb.Region) (tenants []*pb.Tenant) {
 	return tenants
 }
 
-func (r *run) checkDefinitionsKept(t *pb.Tenant) {
+func (r *run) lostDisksOrHadFalseWord() bool {
 	lossy := func(f *history.Fault) bool { return f.Kind == history.LostDisks || f.Kind == history.FalseWord }
-	if slices.ContainsFunc(r.history.Faults, lossy) {
+	return slices.ContainsFunc(r.history.Faults, lossy)
+}
+
+func (r *run) checkDefinitionsKept(t *pb.Tenant) {
+	if r.lostDisksOrHadFalseWord() {
 		return
 	}
 	for _, call := range r.history.Calls {

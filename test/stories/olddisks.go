@@ -248,8 +248,8 @@ func (c *Cluster) TakeOverWithTheDisksThatAreLeft(survivor pb.Region) {
 }
 
 // TwoSitesWithATenantEach has no witness. East is the home of acme, and West of bolt.
-func TwoSitesWithATenantEach(t *testing.T) *Cluster {
-	c := NewCluster(t, TwoSites)
+func TwoSitesWithATenantEach(t *testing.T, configure ...func(*core.Config)) *Cluster {
+	c := NewCluster(t, append(configure, TwoSites)...)
 	c.Attend()
 	c.Create("acme", East)
 	c.Create("bolt", West)

@@ -29,6 +29,9 @@ func (s *Shard) Applied(b storage.Batch) {
 	if c.Purged {
 		s.purges++
 	}
+	if c.OpenedItems || c.Switched {
+		s.itemOpenings++
+	}
 	view := s.publishAhead(c.Restated, c.Interrupted)
 	b.Commit()
 	s.showTenants()

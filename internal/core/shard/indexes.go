@@ -54,6 +54,9 @@ func (s *Shard) indexStep(records uint32) *shardpb.IndexStep {
 	return step
 }
 
+// ItemOpenings changes whenever this replica's ledger may have got an open item. Readers see the item by then.
+func (s *Shard) ItemOpenings() uint64 { return s.itemOpenings }
+
 // Expire returns the command that deletes the records of some rows, if they are due at a time. It leaves out any that is
 // damaged and may yet be repaired.
 func (s *Shard) Expire(tenant string, rows []*shardpb.IndexRow, unixSeconds int64) *shardpb.Command {

@@ -58,6 +58,8 @@ type Shard struct {
 	decisionsSentAt uint64
 	// purges is as in the view.
 	purges uint64
+	// itemOpenings counts the batches that may have given the ledger an open item.
+	itemOpenings uint64
 
 	pending      map[uint64]func(Result)
 	lastProposal uint64

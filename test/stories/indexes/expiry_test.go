@@ -92,9 +92,9 @@ func TestARecordIsThereUntilItsTimeAndThenGoes(t *testing.T) {
 }
 
 // proposeExpiry stands for a leader that found a record's row a moment ago, in the tenant's first index.
-func proposeExpiry(c *Cluster, key string, until, now int64) {
+func proposeExpiry(c *Cluster, region pb.Region, key string, until, now int64) {
 	row, _ := edit.AppendOrdered([]byte{1}, fmt.Append(nil, until))
-	leader, _ := c.LeaderOf(East, "acme")
+	leader, _ := c.LeaderOf(region, "acme")
 	leader.Machine.Post(func() {
 		leader.Core.Replicas(func(s *shard.Shard) bool {
 			s.Propose(s.Expire("acme", []*shardpb.IndexRow{{Key: append(append(row, 0), key...)}}, now), func(shard.Result) {})
@@ -111,20 +111,20 @@ func TestAnExpiryIsJudgedInTheOrderOfTheLog(t *testing.T) {
 		return Put("acme", key, fmt.Sprintf(`{"until":%d}`, until), "")
 	}
 	c.Must(East, together(at("a", until), at("b", until), at("c", until)))
-	proposeExpiry(c, "a", until, until-1)
+	proposeExpiry(c, East, "a", until, until-1)
 	c.Must(East, at("b", until+1))
-	proposeExpiry(c, "b", until, until)
-	proposeExpiry(c, "c", until, until)
+	proposeExpiry(c, East, "b", until, until)
+	proposeExpiry(c, East, "c", until, until)
 	Equal(c, "the records", held(c, East), "a b")
 
 	c.Done(East, c.Begin(East, Move(West, "acme")), 1)
-	proposeExpiry(c, "a", until, until)
+	proposeExpiry(c, East, "a", until, until)
 	Equal(c, "the records of a tenant that has moved", held(c, East), "a b")
 	c.Done(West, c.Begin(West, Move(East, "acme")), 1)
 
 	c.Must(East, drop("carts"))
 	c.Must(East, define("carts", false, "/until"))
-	proposeExpiry(c, "a", until, until)
+	proposeExpiry(c, East, "a", until, until)
 	Equal(c, "the records under an index that does not expire them", held(c, East), "a b")
 }
 
@@ -190,14 +190,12 @@ func TestAStrandedExpiryIsUndoneAndNotFiled(t *testing.T) {
 	c.Must(East, cart(c, "again", day))
 	c.Kill(East)
 	c.AwaitOwner("acme", West)
-	wantHeld(c, West, "")
 	c.BringBack(East)
+	wantHeld(c, West, "again put-off")
 
 	Equal(c, "the items", len(c.Ledger(East)), 3)
 	Equal(c, "the stranded writes", c.Takeovers(West)[0].StrandedWrites, 3)
-	Equal(c, "the conflict of a time that was put off", c.ItemsFor("put-off")[0].Conflict, pb.StrandedConflict_STRANDED_CONFLICT_WRITTEN)
-	Equal(c, "the refused replays", c.ReplayAll(West), "put-off again")
-	c.ForceOpen("put-off")
+	Equal(c, "the refused replays", c.ReplayAll(West), "again")
 	c.ForceOpen("again")
 	wantHeld(c, East, "again put-off")
 	c.FailBack("acme")
@@ -229,15 +227,20 @@ func TestARegionThatWasTakenOverExpiresNothing(t *testing.T) {
 }
 
 // West's branch begins with expiries, whose seqs pass that of East's delete. The put after them knows nothing of that delete.
+// Only a leader of release 0.4.0 proposes an expiry at a survivor.
 func TestAfterRivalTakeoversABranchThatBeginsWithAnExpiryHidesNoConflict(t *testing.T) {
 	c := twoSitesWithCarts(t)
-	c.Must(East, together(cart(c, "due", 30*time.Second), cart(c, "due-later", time.Minute)))
+	until := c.Today().Add(day).Unix()
+	c.Must(East, together(cart(c, "due", day), cart(c, "due-later", day)))
 	c.Converge()
 	c.Sever()
 	c.Must(East, Put("acme", "contested", "", ""))
 	c.Freeze(East)
 	c.Must(West, c.Dated(ConfirmDown(East)))
-	c.Eventually("the cart has gone", func() bool { return !strings.Contains(held(c, West), "due") })
+	c.AwaitOwner("acme", West)
+	proposeExpiry(c, West, "due", until, until)
+	proposeExpiry(c, West, "due-later", until, until)
+	Equal(c, "that a cart is left", strings.Contains(held(c, West), "due"), false)
 	c.Must(West, Put("acme", "contested", "1", ""))
 	c.Freeze(West)
 	c.TakeOverOnADate(East, RightCalendar, nil)
@@ -335,28 +338,4 @@ func TestATenantThatIsDeletedAsItsRecordsExpireLeavesNoneOfThatToTheNext(t *test
 	c.Must(West, cart(c, "old", -day))
 	c.Run(time.Minute)
 	Equal(c, "the next tenant's records", held(c, East), "old")
-}
-
-// A long replay makes the cart again, with a time that has passed, well before the write that put that time off.
-func TestARecordIsNotExpiredBetweenTwoReplaysOfARun(t *testing.T) {
-	c := withCarts(t)
-	writes := []*pb.Request{cart(c, "cart", 30*time.Second)}
-	for i := range 6 {
-		writes = append(writes, Put("acme", "order", fmt.Sprint(i), ""))
-	}
-	c.Strand("acme", append(writes, &pb.Request{Body: &pb.Request_Commit{Commit: &pb.CommitRequest{
-		Tenant: "acme", Ops: []*pb.Op{{Key: "cart", Add: &pb.Add{Path: "/until", By: 3600}}},
-	}}}, Put("acme", "left-open", "1", ""))...)
-	c.BringBack(East)
-	c.Must(West, cart(c, "due", 0))
-	wantHeld(c, West, "")
-	c.Run(30 * time.Second)
-
-	items := c.Ledger(West)
-	for _, item := range items[:len(items)-1] {
-		c.Must(West, Resolve(item.Id, false))
-		c.Run(4 * time.Second)
-	}
-	c.Must(West, cart(c, "due", 0))
-	wantHeld(c, West, "cart order")
 }

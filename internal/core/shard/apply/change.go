@@ -33,6 +33,7 @@ type Change struct {
 	Interrupted bool        // the records were, at some point, unfit to show
 	Switched    bool        // a re-seed put the other bank in use
 	Purged      bool        // some tenant's records were dropped
+	OpenedItems bool        // the ledger got an open item
 	written     int         // bytes, of records and of the items of series
 	Logged      uint64      // bytes, if leading
 	Backlog     BacklogSize // what it has added

@@ -68,6 +68,7 @@ func (l *ledgerWriter) addItem(c *Change, item *shardpb.Item) *shardpb.Item {
 // countOpen counts an item as open, or with a sign of -1 as closed.
 func (l *ledgerWriter) countOpen(c *Change, item *shardpb.Item, sign int) {
 	c.State.StrandedOpen += uint64(sign)
+	c.OpenedItems = c.OpenedItems || sign > 0
 	if ledger.IsCreation(item) {
 		c.State.CreationsOpen += uint64(sign)
 	}

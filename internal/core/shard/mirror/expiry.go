@@ -1,6 +1,7 @@
 package mirror
 
 import (
+	"cmp"
 	"time"
 
 	"tidewell.dev/homeport/internal/core/raft/admission"
@@ -14,8 +15,9 @@ import (
 // They take turns, one step each, so one with a million does not hold up another. Surveys and the reads for steps run off the
 // loop, and a shard with nothing due proposes nothing. None of this is stored: a new leader begins with a survey.
 //
-// A replay may make a record again with a time that has passed, and only later the write that put that time off. So a
-// tenant with open items in the ledger is passed over, unless their count has not fallen since the survey before.
+// Expiry acts only on what is settled. A stranded write may have put a record's time off, so nothing expires until the
+// ledger has all that was stranded. From then on, a record is spared for as long as an open item names it. The leader
+// judges both, and what it has read counts only until the next item is opened.
 
 const (
 	// surveyPeriod leaves most of the minute within which a record is promised to go.
@@ -31,8 +33,10 @@ type sweep struct {
 	// surveyAt is when the next survey begins. surveyFrom is the tenant that one which is under way has reached, or empty.
 	surveyAt   machine.Instant
 	surveyFrom string
-	// open and openBefore count the open items of the tenants with something due, as this survey and the last found them.
-	open, openBefore map[string]uint64
+	// spared has the records that open items name, for each index that the last survey found due.
+	spared map[reads.Expiring]*reads.Spared
+	// openings is the shard's ItemOpenings when the sweep began to read.
+	openings uint64
 	// line has the indexes that wait for a step. nextRow has each of those, and the one whose step is being read, with the
 	// row that it goes on from.
 	line    []reads.Expiring
@@ -53,14 +57,27 @@ func (s *stream) surveyDue() bool {
 	return s.shard.State().ExpiresRecords && (s.sweep.surveyFrom != "" || s.m.Now() >= s.sweep.surveyAt)
 }
 
-// expire takes the sweep one stage further. A region without its lease expires nothing: the other may have taken over, and
-// put a record's time off.
+// mayExpire reports whether the sweep's findings can be acted on. A region without its lease expires nothing: the other
+// may have taken over, and put a record's time off.
+func (s *stream) mayExpire() bool {
+	a := s.shard.ShardState()
+	complete := a.LedgerComplete() && !s.mirror.lease.Standing().Deposed.Valid()
+	return a.Writable() && s.holdsLease() && complete && s.sweep.openings == s.shard.ItemOpenings()
+}
+
+// expire takes the sweep one stage further.
 func (s *stream) expire() {
-	w := &s.sweep
-	if !s.shard.State().ExpiresRecords || w.reading || !s.shard.ShardState().Writable() || !s.holdsLease() {
+	w, now := &s.sweep, s.m.Now()
+	if !s.shard.State().ExpiresRecords || w.reading {
 		return
 	}
-	now := s.m.Now()
+	if !s.mayExpire() {
+		*w = sweep{surveyAt: w.surveyAt, notBefore: w.notBefore, openings: s.shard.ItemOpenings()}
+		if now >= w.surveyAt {
+			w.surveyAt = now.Add(surveyPeriod)
+		}
+		return
+	}
 	surveys := w.surveyFrom != "" || now >= w.surveyAt
 	if !surveys && !w.busy() {
 		return
@@ -79,10 +96,6 @@ func (s *stream) expire() {
 
 func (s *stream) survey(unixSeconds int64) {
 	w, from := &s.sweep, s.sweep.surveyFrom
-	if from == "" {
-		w.surveyAt = s.m.Now().Add(surveyPeriod)
-		w.open, w.openBefore = map[string]uint64{}, w.open
-	}
 	var due []reads.Expiring
 	var next string
 	s.readForSweep(func(r *reads.Reading) { due, next = r.DueIndexes(from, surveyedAtOnce, unixSeconds) }, func(bool) {
@@ -91,16 +104,26 @@ func (s *stream) survey(unixSeconds int64) {
 			w.nextRow = map[reads.Expiring][]byte{}
 		}
 		for _, x := range due {
-			w.open[x.Tenant] = x.OpenItems
-			if before, known := w.openBefore[x.Tenant]; x.OpenItems > 0 && (!known || x.OpenItems < before) {
-				continue
-			}
 			if _, waits := w.nextRow[x]; !waits {
 				w.line = append(w.line, x)
 			}
 			w.nextRow[x] = nil // A write may have put a row behind the sweep.
 		}
+		if next == "" {
+			s.endSurvey()
+		}
 	})
+}
+
+// endSurvey counts the period from now, so that the steps get their time however long a survey takes.
+func (s *stream) endSurvey() {
+	w := &s.sweep
+	w.surveyAt = s.m.Now().Add(surveyPeriod)
+	spared := make(map[reads.Expiring]*reads.Spared, len(w.line))
+	for _, x := range w.line {
+		spared[x] = cmp.Or(w.spared[x], &reads.Spared{})
+	}
+	w.spared = spared
 }
 
 // readExpiry gives the first index its turn. If the read fails, the next survey finds that index again.
@@ -108,15 +131,26 @@ func (s *stream) readExpiry(unixSeconds int64) {
 	w, x := &s.sweep, s.sweep.line[0]
 	w.line = w.line[1:]
 	from, records := w.nextRow[x], min(max(int(s.mirror.admission.Spare.Room()), fewestExpired), mostExpired)
+	spared := w.spared[x]
 	var rows []*shardpb.IndexRow
 	var next []byte
 	var fetched int
+	var searching bool
 	s.readForSweep(func(r *reads.Reading) {
-		rows, next = r.DueRows(x, from, records, unixSeconds)
-		fetched = r.Fetched
+		searching = !r.GatherSpared(x, spared, from == nil)
+		if searching {
+			next = from
+			return
+		}
+		before := r.Fetched
+		rows, next = r.DueRows(x, spared, from, records, unixSeconds)
+		fetched = r.Fetched - before
 	}, func(ok bool) {
 		delete(w.nextRow, x)
-		if ok && next != nil {
+		if !ok {
+			*spared = reads.Spared{} // It may have missed an item.
+		}
+		if ok && (next != nil || searching) {
 			w.line, w.nextRow[x] = append(w.line, x), next
 		}
 		if ok && len(rows) > 0 {
@@ -141,7 +175,7 @@ func (s *stream) readForSweep(read func(*reads.Reading), done func(ok bool)) {
 // proposeExpiry goes on with a full disk, as a client's deletes do, and at their pace.
 func (s *stream) proposeExpiry() {
 	w, space := &s.sweep, s.shard.Space()
-	found := w.found
+	found, openings := w.found, w.openings
 	w.found = nil
 	if space.Exhausted || space.Room.Deletes < 0 {
 		w.line, w.nextRow = nil, nil
@@ -151,6 +185,9 @@ func (s *stream) proposeExpiry() {
 		w.notBefore = s.m.Now().Add(space.TimeToDelete(w.foundBytes + replica.DiskCopies*found.SizeVT()))
 	}
 	s.stepCosting(admission.Cost(len(found.Rows)), func(uint32) *shardpb.Command {
+		if !s.mayExpire() || s.sweep.openings != openings { // The step has waited for its turn.
+			found.Rows = nil
+		}
 		return s.shard.Expire(found.Tenant, found.Rows, found.UnixSeconds)
 	})
 	s.expire() // The next step is read while this one is under way.

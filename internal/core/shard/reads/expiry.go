@@ -3,6 +3,7 @@ package reads
 import (
 	"bytes"
 	"slices"
+	"strings"
 
 	"tidewell.dev/homeport/internal/core/shard/apply"
 	"tidewell.dev/homeport/internal/core/shard/keyspace"
@@ -18,8 +19,7 @@ import (
 type Expiring struct {
 	Tenant string
 	Index  uint32
-	// OpenItems is how many the tenant had in the ledger when the index was found due. Fewer show that they are being replayed.
-	OpenItems uint64
+	Prefix string
 }
 
 // DueIndexes returns the indexes that have a row whose time has come, among those of some tenants from a name on. It also
@@ -37,15 +37,18 @@ func (r *Reading) DueIndexes(from string, tenants int, unixSeconds int64) (due [
 		r.Check(stored.UnmarshalVTUnsafe(value))
 		for _, x := range stored.All {
 			if keyspace.Expires(x) {
-				expiring = append(expiring, Expiring{Tenant: string(r.Rest(key)), Index: x.Id})
+				prefix := strings.Clone(x.Definition.Prefix)
+				expiring = append(expiring, Expiring{Tenant: string(r.Rest(key)), Index: x.Id, Prefix: prefix})
 			}
 		}
 		return true
 	})
 	span := index.DueAt(unixSeconds)
 	for _, x := range expiring {
-		if r.owns(x.Tenant) && r.rowsIn(x, span, 1) != nil {
-			x.OpenItems = r.WatchOf(x.Tenant).Open
+		if !r.owns(x.Tenant) {
+			continue
+		}
+		if rows, _ := r.rowsIn(x, span, 1, &Spared{}); rows != nil {
 			due = append(due, x)
 		}
 	}
@@ -57,13 +60,25 @@ func (r *Reading) owns(tenant string) bool {
 	return t.Live() && t.Owner == r.shard.Region
 }
 
-func (r *Reading) rowsIn(x Expiring, span index.Span, most int) (rows []*shardpb.IndexRow) {
+// rowsIn returns the first rows of a span that are not spared, and the row to go on from, or nil. No more spared rows
+// lie between them than they are themselves, since applying a step scans from its first row to its last.
+func (r *Reading) rowsIn(
+	x Expiring, span index.Span, most int, spared *Spared,
+) (rows []*shardpb.IndexRow, next []byte) {
 	first, _ := r.RowsOfIndex(x.Tenant, &shardpb.Index{Id: x.Index})
+	between := 0
 	r.Scan(slices.Concat(first, span.Start), slices.Concat(first, span.End), func(key, value []byte) bool {
-		rows = append(rows, &shardpb.IndexRow{Key: bytes.Clone(key[len(first)-1:]), Value: bytes.Clone(value)})
-		return len(rows) < most
+		switch {
+		case len(rows) == most || between > len(rows):
+			next = bytes.Clone(key[len(first):])
+		case !spared.has(x, index.RecordOf(key, value)):
+			rows = append(rows, &shardpb.IndexRow{Key: bytes.Clone(key[len(first)-1:]), Value: bytes.Clone(value)})
+		case rows != nil:
+			between++
+		}
+		return next == nil
 	})
-	return rows
+	return rows, next
 }
 
 // DueRows returns as many as one step may take, from a row on, and the row that the next step begins with, or nil. To begin
@@ -71,14 +86,13 @@ func (r *Reading) rowsIn(x Expiring, span index.Span, most int) (rows []*shardpb
 //
 // It reads their records too. That bounds the step's bytes, and leaves the leader's worker nothing to fetch from the disk.
 // And if one is damaged, its repair begins before any replica must apply its deletion.
-func (r *Reading) DueRows(x Expiring, from []byte, most int, unixSeconds int64) (rows []*shardpb.IndexRow, next []byte) {
-	if !r.owns(x.Tenant) {
+func (r *Reading) DueRows(
+	x Expiring, spared *Spared, from []byte, most int, unixSeconds int64,
+) (rows []*shardpb.IndexRow, next []byte) {
+	if !r.owns(x.Tenant) || spared.all {
 		return nil, nil
 	}
-	rows = r.rowsIn(x, index.DueAt(unixSeconds).From(from, false), most+1)
-	if r.WatchOf(x.Tenant).Open < x.OpenItems { // A replay has begun since the survey.
-		return nil, nil
-	}
+	rows, next = r.rowsIn(x, index.DueAt(unixSeconds).From(from, false), most, spared)
 	keys := make([][]byte, len(rows))
 	for i, row := range rows {
 		keys[i] = r.Record(x.Tenant, string(index.RecordOf(row.Key, row.Value)))
@@ -91,7 +105,7 @@ func (r *Reading) DueRows(x Expiring, from []byte, most int, unixSeconds int64) 
 			return rows[:i], rows[i].Key[1:]
 		}
 	}
-	return rows, nil
+	return rows, next
 }
 
 // prefetchKeys fetches values that lie apart together, if reads are waiting for the disk.
