@@ -832,8 +832,11 @@ what that cost, which test shows it and who found it.
 - [2309. A record's deletion was redirected to its tenant](bugs/2309-a-records-deletion-was-redirected-to-its-tenant.md)
 - [2310. A word left out a running node](bugs/2310-a-word-left-out-a-running-node.md)
 - [2311. A tenant's token could end its numbers](bugs/2311-a-tenants-token-could-end-its-numbers.md)
+- [2340. A rejoin of many shards stopped for good](bugs/2340-a-rejoin-of-many-shards-stopped-for-good.md)
 - [2342. One damaged byte at the witness fenced both regions](bugs/2342-one-damaged-byte-at-the-witness-fenced-both-regions.md)
 - [2345. Compressed calls escaped the memory budget](bugs/2345-compressed-calls-escaped-the-memory-budget.md)
+- [2350. `verify` gave up on a busy cluster](bugs/2350-verify-gave-up-on-a-busy-cluster.md)
+- [2359. A flood had a gateway refuse its neighbour](bugs/2359-a-flood-had-a-gateway-refuse-its-neighbour.md)
 
 ## Old words and new
 

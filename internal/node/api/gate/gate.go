@@ -229,7 +229,7 @@ func (t *Turn) Begin(kind Kind, account quota.Account) bool {
 	}
 	if t.tryBegin(kind, account) {
 		t.waited.Store(0)
-		if !t.gate.wide.Load() && t.gate.crowded() {
+		if t.gate.crowded() && !t.gate.wide.Load() {
 			runtime.Gosched()
 		}
 		return true
@@ -259,12 +259,15 @@ func (t *Turn) abandon() {
 }
 
 // crowded reports whether many goroutines wait for a thread or a slot, with much to do. To queue at the gate costs a short turn
-// more than its own work does. It looks once in a lookPeriod at most.
+// more than its own work does. It looks once in a lookPeriod at most, and narrows a wide gate if it finds a flood.
 func (g *Gate) crowded() bool {
 	if now, due := int64(g.now()), g.lookDue.Load(); now >= due && g.lookDue.CompareAndSwap(due, now+int64(lookPeriod)) {
 		waiting := busyGoroutines() - int(g.processors.Load()) + g.Waiting(Serving) + g.Waiting(Reading) + g.Waiting(Stranger)
 		wait := time.Duration(int64(waiting) * g.usualTurn.Load() / int64(runtime.GOMAXPROCS(0)))
 		g.wasCrowded.Store(waiting > mostGoroutines || waiting > manyGoroutines && wait > briefWait)
+		if waiting > floodGoroutines && g.wide.Load() {
+			g.Narrow()
+		}
 	}
 	return g.wasCrowded.Load()
 }

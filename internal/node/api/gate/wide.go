@@ -5,6 +5,10 @@ import "tidewell.dev/homeport/internal/core/frontdoor/quota"
 // narrowTime is how long a wide gate stays narrow after the last call of Narrow.
 const narrowTime = quota.BurstTimeout
 
+// More than floodGoroutines that wait for a thread show a flood before any request is late. One read can begin hundreds
+// of gRPC's calls, and Go's scheduler does not know whose they are.
+const floodGoroutines = 4 * mostGoroutines
+
 // Wide returns the gate of a process that has no core to keep a processor for, such as a gateway. It has so many slots
 // that a turn seldom waits, except in a flood. Go then shares the processors between the holders, so strangers may have
 // half of them.

@@ -1,6 +1,9 @@
 package gate
 
 import (
+	"runtime"
+	"sync"
+	"sync/atomic"
 	"testing"
 
 	"tidewell.dev/homeport/internal/core/frontdoor/quota"
@@ -39,5 +42,34 @@ func TestAWideGateIsNarrowOnlyForAWhile(t *testing.T) {
 	g.started = g.started.Add(-2 * narrowTime)
 	if taken := takeFreeSlots(); len(taken) != g.most {
 		t.Errorf("later it has %d slots of %d", len(taken), g.most)
+	}
+}
+
+func TestAWideGateNarrowsOnceGoroutinesPileUp(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	g := Wide(&quota.Usage{}, 1)
+	takeATurn := func() {
+		g.lookDue.Store(0)
+		turn := g.NewTurn(nil)
+		turn.Begin(Serving, quota.Account{})
+		turn.End()
+	}
+	if takeATurn(); !g.wide.Load() {
+		t.Fatal("it narrowed with nobody waiting")
+	}
+	var flood sync.WaitGroup
+	var over atomic.Bool
+	for range 2 * floodGoroutines {
+		flood.Go(func() {
+			for !over.Load() {
+				runtime.Gosched()
+			}
+		})
+	}
+	takeATurn()
+	over.Store(true)
+	flood.Wait()
+	if g.wide.Load() {
+		t.Error("it stayed wide in a flood")
 	}
 }
