@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"iter"
 	"slices"
 	"strconv"
 	"sync"
@@ -315,6 +316,16 @@ func BenchmarkSend(b *testing.B) {
 
 // The replica is as far behind as each read's token allows. The second page must show both the first page and the client's write.
 func TestEveryPageOfRecordsShowsThePageBeforeAndTheClientsOwnWrites(t *testing.T) {
+	testEveryPage(t, func(c *client.Client) iter.Seq2[*pb.Record, error] { return c.Records(t.Context(), "acme", "") })
+}
+
+func TestEveryPageOfAQueryShowsThePageBeforeAndTheClientsOwnWrites(t *testing.T) {
+	testEveryPage(t, func(c *client.Client) iter.Seq2[*pb.Record, error] {
+		return c.Query(t.Context(), "acme", "by-status", client.Query{})
+	})
+}
+
+func testEveryPage(t *testing.T, list func(*client.Client) iter.Seq2[*pb.Record, error]) {
 	const firstPage = 5
 	for _, own := range []uint64{firstPage - 1, firstPage + 1} {
 		east := stage(t, echo)
@@ -335,7 +346,7 @@ func TestEveryPageOfRecordsShowsThePageBeforeAndTheClientsOwnWrites(t *testing.T
 			})
 		}
 		var shown []string
-		for record, err := range c.Records(t.Context(), "acme", "") {
+		for record, err := range list(c) {
 			if _, failed := c.Delete(t.Context(), "acme", "k"); err != nil || failed != nil {
 				t.Fatal(err, failed)
 			}

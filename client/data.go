@@ -95,16 +95,26 @@ func (c *Client) List(ctx context.Context, request *pb.ListRequest) (*pb.ListRes
 // Records yields the records whose keys have the prefix, in key order. Each page is read at or after the one
 // before it, and after the client's own writes; together they are not one [Client.Snapshot].
 func (c *Client) Records(ctx context.Context, tenant, prefix string) iter.Seq2[*pb.Record, error] {
+	return c.walk(ctx, &pb.ListRequest{Tenant: tenant, Prefix: prefix, Limit: limits.PageItems})
+}
+
+// walk yields the records of every page of a list. Each later page is read at or after the one before it, and after
+// the client's own writes. Those of a snapshot are as of the first.
+func (c *Client) walk(ctx context.Context, first *pb.ListRequest) iter.Seq2[*pb.Record, error] {
 	return func(yield func(*pb.Record, error) bool) {
 		var page *pb.ListResponse
 		var shown []write // the client's writes as the page before was asked for
 		pages(func(cursor string) (_ []*pb.Record, _ string, err error) {
-			written := c.tokens.of(tenant)
-			request := &pb.ListRequest{Tenant: tenant, Prefix: prefix, Cursor: cursor, Limit: limits.PageItems}
-			if page == nil || slices.Equal(written, shown) {
-				request.After = pb.NilIfEmpty(page.GetToken())
+			written := c.tokens.of(first.Tenant)
+			request := first.CloneVT()
+			request.Cursor = cursor
+			switch {
+			case page == nil || request.Snapshot:
 				page, err = c.List(ctx, request)
-			} else {
+			case slices.Equal(written, shown):
+				request.After = pb.NilIfEmpty(page.Token)
+				page, err = c.List(ctx, request)
+			default:
 				page, err = untilOneRegionAnswers(ctx, func() (*pb.ListResponse, error) {
 					return c.listAfterOwnWrites(ctx, request, page)
 				})
@@ -139,7 +149,9 @@ func (c *Client) Snapshot(
 func (c *Client) listAfterOwnWrites(
 	ctx context.Context, request *pb.ListRequest, before *pb.ListResponse,
 ) (*pb.ListResponse, error) {
-	probe := &pb.ListRequest{Tenant: request.Tenant, Cursor: request.Cursor, Limit: 1}
+	probe := request.CloneVT() // A cursor is good only with its own index and bounds.
+	probe.Limit = 1
+	probe.After = nil
 	own, err := c.List(ctx, probe)
 	if err != nil {
 		return nil, err

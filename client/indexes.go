@@ -63,7 +63,8 @@ type Query struct {
 }
 
 // Query yields records in the order of an index's fields, and then of their keys. Each page is read at or after the one
-// before it. It fails with [ErrConflict] until the index is ready. For one page and its cursor, use [Client.List].
+// before it, and after the client's own writes. It fails with [ErrConflict] until the index is ready. For one page and
+// its cursor, use [Client.List].
 func (c *Client) Query(ctx context.Context, tenant, index string, q Query, options ...ReadOption) iter.Seq2[*pb.Record, error] {
 	return func(yield func(*pb.Record, error) bool) {
 		request, err := q.request(tenant, index, options)
@@ -71,12 +72,7 @@ func (c *Client) Query(ctx context.Context, tenant, index string, q Query, optio
 			yield(nil, err)
 			return
 		}
-		pages(func(cursor string) ([]*pb.Record, string, error) {
-			request.Cursor = cursor
-			page, err := c.List(ctx, request)
-			request.After = pb.NilIfEmpty(page.GetToken())
-			return page.GetItems(), page.GetNext(), c.orUnconfirmed(err, page.GetUnconfirmed())
-		})(yield)
+		c.walk(ctx, request)(yield)
 	}
 }
 
