@@ -14,5 +14,12 @@
 //	replay   waits until the ledger is complete, replays the tenant's open items, and gives the first key of each
 //	follow   reads on in one iterator of the feed until its copy of the tenant has the key, and gives the copy
 //	expire   has the tenant's records expire by /until, and gives the keys of the first expiry in the feed
+//	copy     saves the record again under by-get, by-list and by-feed, as each of those has read it
+//	crowd    makes as many adds at once as the value says
+//	hurry    gets the record, cancels each call that takes half a second, and goes on until one succeeds
+//	cancel   has that many callers get the record named by their number, and cancel calls at random
+//	linger   leaves that many followers of the tenant "quiet" under way, and as many repeats of a put of 1, in both regions
+//	close    closes the client, and gives the error of the first of those puts
+//	drain    reads the feed until it has caught up. The Go client has no such call
 //	export   gives the session; import takes one up. The Go client has neither
 package clients

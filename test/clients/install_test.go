@@ -104,7 +104,7 @@ func TestEachPackagesOwnTests(t *testing.T) {
 	t.Parallel()
 	for language, words := range map[string][]string{
 		"python":     {"venv/bin/pytest", "--quiet", "-Werror", "tests"},
-		"typescript": {"node", "--test", "calls.test.js", "testing.test.js"},
+		"typescript": {"node", "--test", "calls.test.js", "testing.test.js", "waits.test.js"},
 	} {
 		t.Run(language, func(t *testing.T) {
 			t.Parallel()

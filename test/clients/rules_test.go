@@ -37,6 +37,16 @@ func refuses(region, after string, status int, code string, headers ...string) c
 	return cue{region, after, status, fmt.Sprintf(`{"code": %q, "detail": "on cue", "outcome": "not_applied"}`, code), headers}
 }
 
+func (c cue) answer(w http.ResponseWriter, r *http.Request) {
+	w.Header().Set("Homeport-Cluster", r.Header.Get("Homeport-Cluster"))
+	w.Header().Set("Homeport-Region", c.region)
+	for pair := range slices.Chunk(c.headers, 2) {
+		w.Header().Set(pair[0], pair[1])
+	}
+	w.WriteHeader(c.status)
+	fmt.Fprint(w, c.body)
+}
+
 // stage is a node of each region, which together answer from one script.
 type stage struct {
 	t      *testing.T
@@ -55,13 +65,7 @@ func (s *stage) node(region string) []clusterfile.Node {
 		if next.status == 0 {
 			panic(http.ErrAbortHandler)
 		}
-		w.Header().Set("Homeport-Cluster", r.Header.Get("Homeport-Cluster"))
-		w.Header().Set("Homeport-Region", region)
-		for pair := range slices.Chunk(next.headers, 2) {
-			w.Header().Set(pair[0], pair[1])
-		}
-		w.WriteHeader(next.status)
-		fmt.Fprint(w, next.body)
+		next.answer(w, r)
 	}))
 	s.t.Cleanup(server.Close)
 	return []clusterfile.Node{{HTTP: server.URL}}

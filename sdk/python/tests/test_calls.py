@@ -92,7 +92,7 @@ def test_a_bad_key_is_refused(db: Client, tenant: str, key: str) -> None:
         db.put(tenant, key, 1)
 
 
-@pytest.mark.parametrize("value", [float("nan"), Decimal("Infinity"), {1, 2}, b"bytes"])
+@pytest.mark.parametrize("value", [float("nan"), Decimal("Infinity"), {1, 2}, b"bytes", {1: "a", "1": "b"}, {None: 1}])
 def test_what_is_not_json_is_refused(db: Client, tenant: str, value: object) -> None:
     with pytest.raises(homeport.InvalidError):
         db.put(tenant, "k", {"v": value})

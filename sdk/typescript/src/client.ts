@@ -1,6 +1,7 @@
 // The client's methods.
 
 import { randomUUID } from "node:crypto";
+import { pause } from "./alarm.js";
 import type * as api from "./api.js";
 import {
   ConflictError,
@@ -14,7 +15,7 @@ import { decode, encode } from "./json.js";
 import * as o from "./options.js";
 import { bounded, checkOp, checkOptions, header, type Parameters, positive, query, segment } from "./request.js";
 import type { Page, ResultOf, ResultsOf, Saved, StoredRecord } from "./results.js";
-import { type Answer, type Cluster, passing, pause, type Request } from "./routing.js";
+import { type Answer, type Cluster, passing, type Request } from "./routing.js";
 import { connect, type FileSettings, readClusterFile, type Settings } from "./settings.js";
 import { cutOff, readAfter, Tokens, withToken } from "./tokens.js";
 
@@ -59,7 +60,7 @@ export class Client {
     return this.#tokens.export();
   }
 
-  /** Closes the connections, and so ends any calls that are under way. On a session this does nothing. */
+  /** Closes the connections, and ends any calls with ClosedError. On a session this does nothing. */
   async close(): Promise<void> {
     if (this.#ownsConnections) await this.#cluster.transport.close();
   }
@@ -308,10 +309,13 @@ export class Client {
     const waitMs = follow ? feedWaitMs : 0;
     const partition = options.partition?.join("/");
     const fixed = { tenant, partition, gap, wait: follow && `${waitMs}ms`, limit: pageItems };
+    let fruitlessMs = 0; // spent on pages since the last item
     for (let { cursor } = options; ;) {
+      const began = performance.now();
       const place = options.fromNow && !cursor ? { from: "now" } : { cursor };
       const request = this.#request("GET", `/v1/changes${query({ ...fixed, ...place })}`, options);
       request.waitMs = waitMs;
+      request.polls = follow;
       request.timeoutMs += waitMs;
       const answer = await this.#cluster.call(request).catch((error) => {
         if (!(follow && error instanceof HomeportError && passing.has(error.code))) throw error;
@@ -321,9 +325,16 @@ export class Client {
         continue;
       }
       const page = body<api.ChangesResponse>(accepted(answer, { acceptUnconfirmed: follow }));
+      fruitlessMs = page.items.length > 0 ? 0 : fruitlessMs + performance.now() - began;
       yield page;
       if (page.caught_up && !follow) return;
-      if (page.items.length === 0 && !page.caught_up && page.next === cursor) await pause(pollPauseMs, signal);
+      if (page.items.length === 0 && !page.caught_up && page.next === cursor) {
+        await pause(pollPauseMs, signal);
+        fruitlessMs += pollPauseMs;
+      }
+      if (!follow && fruitlessMs >= this.#timeout(options)) {
+        throw new UnavailableError("the feed has neither given an item nor caught up in time, as in a cut");
+      }
       cursor = page.next;
     }
   }
@@ -334,7 +345,7 @@ export class Client {
     return timeoutMs === undefined ? this.#timeoutMs : positive(timeoutMs);
   }
 
-  #request(method: string, path: string, options: o.CallOptions, content?: unknown): Request {
+  #request(method: string, path: string, options: o.GetOptions & o.WriteOptions, content?: unknown): Request {
     return {
       method,
       path,
@@ -342,6 +353,8 @@ export class Client {
       body: method === "GET" ? null : bounded(encode(content)),
       timeoutMs: this.#timeout(options),
       waitMs: 0,
+      polls: false,
+      far: Boolean(options.latest || options.durability),
       idempotencyKey: undefined,
       signal: options.signal,
     };

@@ -1,4 +1,4 @@
-// What a call can throw: a class for each code of the API, and two for what the client finds itself.
+// What a call can throw: a class for each code of the API, and four for what the client finds itself.
 
 import type * as api from "./api.js";
 
@@ -143,4 +143,17 @@ export class UnconfirmedError extends HomeportError {
 /** No address that the client has is a node of its cluster. */
 export class WrongClusterError extends HomeportError {
   static override readonly code = "wrong_cluster";
+}
+
+/** The client was closed before the call had ended. */
+export class ClosedError extends HomeportError {
+  static override readonly code = "closed";
+}
+
+/**
+ * The call's signal has ended a write that may have been applied. The signal's reason is the `cause`, and gives this
+ * its `name`. Any other call throws the reason itself, which many may share, and which so cannot carry one's doubt.
+ */
+export class AbortedError extends HomeportError {
+  static override readonly code = "aborted";
 }

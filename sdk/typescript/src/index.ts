@@ -5,7 +5,8 @@
  * cluster, and reads its own writes.
  *
  * `client` has the methods, on top of `tokens`, which reads a session's own writes, and `routing`, which chooses nodes
- * and retries. `api` has the types of the HTTP API. The Python client has the same parts and rules.
+ * and retries. That sends each attempt through `transport`. `api` has the types of the HTTP API.
+ * The Python client has the same parts and rules.
  *
  * @module
  */

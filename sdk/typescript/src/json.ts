@@ -1,7 +1,7 @@
-// JSON that changes no number, so that a document can be read, edited and saved again.
+// JSON that changes no value, so that any document can be read, edited and saved again.
 //
-// Node 20's JSON can neither show a number's text nor write a given one. So such a number crosses it as a string that
-// begins with a random mark, which no document can have been written to contain.
+// Node 20's JSON cannot show a number's text. So such a number is read as a string that begins with a random mark, which
+// no document can have been written to contain.
 
 import { randomUUID } from "node:crypto";
 import { InvalidError } from "./errors.js";
@@ -20,7 +20,9 @@ export class Decimal {
 }
 
 const mark = randomUUID();
-const marked = new RegExp(`"${mark}([^"]+)"`, "g");
+const plainDepth = 100;
+// Far beyond what a node takes. It ends a toJSON that makes new objects for ever.
+const greatestDepth = 100_000;
 // A double keeps any number of up to 15 digits that has no exponent.
 const mayBeInexact = /(?:^|[:,[])\s*-?\d(?:[\d.]{15}|[\d.]*[eE])/;
 const stringOrNumber = /"[^"\\]*(?:\\.[^"\\]*)*"|-?\d[\d.eE+-]*/g;
@@ -42,7 +44,7 @@ function isExact(text: string): boolean {
   return String(near) === text || canonical(String(near)) === canonical(text);
 }
 
-function unmark(_key: string, value: unknown): unknown {
+function unmarked(value: unknown): unknown {
   if (typeof value !== "string" || !value.startsWith(mark)) return value;
   const text = value.slice(mark.length);
   return integer.test(text) ? BigInt(text) : new Decimal(text);
@@ -52,36 +54,114 @@ function unmark(_key: string, value: unknown): unknown {
 export function decode(text: string): unknown {
   if (!mayBeInexact.test(text)) return JSON.parse(text);
   const guarded = text.replace(stringOrNumber, (t) => (t[0] === '"' || isExact(t) ? t : `"${mark}${t}"`));
-  return JSON.parse(guarded, guarded.length === text.length ? undefined : unmark);
+  if (guarded.length === text.length) return JSON.parse(text);
+  // A reviver would recurse, and a document may be nested 10,000 deep.
+  const root = [JSON.parse(guarded)];
+  const holders: object[] = [root];
+  for (let holder = holders.pop(); holder; holder = holders.pop()) {
+    for (const [name, value] of Object.entries(holder)) {
+      if (typeof value === "object" && value !== null) holders.push(value);
+      else (holder as Record<string, unknown>)[name] = unmarked(value);
+    }
+  }
+  return root[0];
 }
 
-function isWide(value: unknown): boolean {
-  return typeof value === "bigint" || value instanceof Decimal;
-}
-
-/**
- * Reports whether a value has a number that needs the mark, and refuses what JSON.stringify would quietly save as null
- * or {}. A replacer could do this too, but would double the time for every document.
- */
-function inspect(value: unknown): boolean {
-  if (typeof value === "number" && !Number.isFinite(value)) throw new TypeError(`${value} is not a JSON number`);
-  if (isWide(value)) return true;
-  if (typeof value !== "object" || value === null) return false;
-  if (value instanceof Map || value instanceof Set) throw new TypeError("a Map or a Set has no JSON form");
-  if ("toJSON" in value && typeof value.toJSON === "function") return true; // Its result may have such a number.
-  let found = false;
-  if (Array.isArray(value)) for (const item of value) found = inspect(item) || found;
-  else for (const name in value) found = inspect((value as Record<string, unknown>)[name]) || found;
-  return found;
-}
-
+/** Returns a value's JSON, or throws InvalidError if any part of it has none. A member that is undefined is left out. */
 export function encode(value: unknown): string {
   try {
-    const replacer = inspect(value) ? (_: string, v: unknown) => (isWide(v) ? `${mark}${v}` : v) : undefined;
-    const text: string | undefined = JSON.stringify(value, replacer);
-    if (text === undefined) throw new TypeError(`${typeof value} has no JSON form`);
-    return replacer ? text.replace(marked, "$1") : text;
+    return isPlain(value, plainDepth) ? JSON.stringify(value) : spell(value);
   } catch (cause) {
     throw new InvalidError(`the request is not JSON: ${cause}`, { cause });
   }
+}
+
+/** Whether JSON.stringify, which is much the quicker, writes a value as it is. */
+function isPlain(value: unknown, depth: number): boolean {
+  if (typeof value === "number") return Number.isFinite(value) && !Object.is(value, -0);
+  if (typeof value !== "object") return typeof value === "string" || typeof value === "boolean";
+  if (value === null) return true;
+  if (depth === 0 || hasToJSON(value)) return false;
+  if (Array.isArray(value)) {
+    for (const item of value) if (!isPlain(item, depth - 1)) return false;
+    return true;
+  }
+  if (Object.getPrototypeOf(value) !== Object.prototype) return false;
+  for (const name in value) {
+    const member = (value as Record<string, unknown>)[name];
+    if (member !== undefined && !isPlain(member, depth - 1)) return false;
+  }
+  return true;
+}
+
+function hasToJSON(value: object): value is { toJSON(name: string): unknown } {
+  return typeof (value as { toJSON?: unknown }).toJSON === "function";
+}
+
+/** Returns what an object's toJSON gives. That of an invalid date gives null, which a merge would take for a delete. */
+function converted(value: unknown, name: string): unknown {
+  if (typeof value !== "object" || value === null || value instanceof Decimal || !hasToJSON(value)) return value;
+  const form = value.toJSON(name);
+  if (form == null) throw new TypeError(`the toJSON of ${value} gives ${form}`);
+  return form;
+}
+
+/** Returns the JSON of a value that holds no others, and undefined for an array or an object. */
+function scalar(value: unknown): string | undefined {
+  if (value === null || typeof value === "string" || typeof value === "boolean") return JSON.stringify(value);
+  if (typeof value === "bigint" || value instanceof Decimal) return String(value);
+  if (typeof value === "number") {
+    if (!Number.isFinite(value)) throw new TypeError(`${value} is not a JSON number`);
+    return Object.is(value, -0) ? "-0" : String(value);
+  }
+  const kind = Object.prototype.toString.call(value).slice("[object ".length, -1);
+  if (kind !== "Array" && kind !== "Object") throw new TypeError(`a value of the kind ${kind} has no JSON form`);
+  return undefined;
+}
+
+/** An array or an object that is being written. */
+interface Open {
+  given: unknown;
+  isArray: boolean;
+  members: Iterator<[string | number, unknown]>;
+  separator: string;
+}
+
+/** Writes any value, with no recursion. */
+function spell(root: unknown): string {
+  let text = "";
+  const path: Open[] = [];
+  const onPath = new Set<unknown>();
+
+  function begin(given: unknown, name: string): void {
+    const value = converted(given, name);
+    const whole = scalar(value);
+    if (whole !== undefined) {
+      text += whole;
+      return;
+    }
+    if (onPath.has(given) || path.length > greatestDepth) throw new TypeError("it holds itself, or is nested too deep");
+    onPath.add(given);
+    const isArray = Array.isArray(value);
+    const members = isArray ? value.entries() : Object.entries(value as object).values();
+    path.push({ given, isArray, members, separator: "" });
+    text += isArray ? "[" : "{";
+  }
+
+  begin(root, "");
+  for (let open = path.at(-1); open; open = path.at(-1)) {
+    const next = open.members.next();
+    if (next.done) {
+      text += open.isArray ? "]" : "}";
+      onPath.delete(open.given);
+      path.pop();
+      continue;
+    }
+    const [name, member] = next.value;
+    if (member === undefined && !open.isArray) continue;
+    text += open.isArray ? open.separator : `${open.separator}${JSON.stringify(name)}:`;
+    open.separator = ",";
+    begin(member, String(name));
+  }
+  return text;
 }

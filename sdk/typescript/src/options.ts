@@ -7,7 +7,7 @@ export type Region = "east" | "west";
 export interface CallOptions {
   /** The time for all attempts, in place of the client's. An iterator has that long for each page. */
   timeoutMs?: number | undefined;
-  /** Ends the call with the signal's reason. A write that is ended so may still be applied. */
+  /** Ends the call with the signal's reason. A write that may have been applied ends with an AbortedError. */
   signal?: AbortSignal | undefined;
 }
 export const callOptions = ["timeoutMs", "signal"];
@@ -134,7 +134,7 @@ export interface ChangesOptions extends CallOptions {
   tenant?: string | undefined;
   /** `[i, n]`: only one of n parts of the tenants, counted from 0. */
   partition?: readonly [number, number] | undefined;
-  /** If false, end at the first page that is `caught_up`, and throw in an outage. */
+  /** If false, end at the first page that is `caught_up`, and throw once `timeoutMs` has passed without an item. */
   follow?: boolean | undefined;
   /** Without a cursor: the first page is empty, and only writes made after it follow. */
   fromNow?: boolean | undefined;

@@ -8,22 +8,28 @@
 //
 // - Every request names the cluster, and only an answer that repeats that name is believed.
 // - A write whose attempt may have arrived ends as a success, or with `outcomeUnknown`.
+// - A call chooses its node only once it has a turn to send, so none waits for a node that the client has left.
 // - An unconfirmed answer is returned only after the other region has been asked.
 
-import { setTimeout as sleep } from "node:timers/promises";
+import { pause } from "./alarm.js";
 import type * as api from "./api.js";
 import * as errors from "./errors.js";
 import { decode } from "./json.js";
-import { NoReply, type Reply, type Transport } from "./transport.js";
+import { NoReply, type Reply, type Send, type Transport } from "./transport.js";
+import { Lane } from "./turns.js";
 
 /** The refusals that a retry may end. */
 export const passing = new Set(["unavailable", "overloaded", "fenced", "owner_unreachable", "not_caught_up"]);
+// These may be true of one node, in a region that is sound.
+const thisNodeOnly = new Set(["not_caught_up", "overloaded"]);
+const needsOtherRegion = new Set(["owner_unreachable", "not_caught_up"]);
 
 // For a node's answer, beyond any wait that was asked for. It doubles after every second silence.
 const readPatienceMs = 2000;
 const writePatienceMs = 3000;
 const probePatienceMs = 500;
 const probeGapMs = 5000;
+const silenceRememberedMs = 30_000;
 const shortestPauseMs = 4;
 const longestPauseMs = 1000;
 const shortestAttemptMs = 20;
@@ -31,6 +37,7 @@ const lastChanceMs = 250;
 // An idempotency key may expire after an hour, and a retry would then write again.
 const keyProtectsMs = 55 * 60_000;
 const strikesToAvoid = 3;
+const strikesForSilence = 2;
 
 export interface Request {
   method: string;
@@ -40,9 +47,18 @@ export interface Request {
   timeoutMs: number;
   /** How long a sound node may hold the request. */
   waitMs: number;
+  /** It is a long poll, which takes no turn. There are only as many as the program has followers of the feed. */
+  polls: boolean;
+  /** It asks the node to wait for the other region. */
+  far: boolean;
   /** Every write has one, and no read. */
   idempotencyKey: string | undefined;
   signal: AbortSignal | undefined;
+}
+
+/** What a request has in common with those that a cut treats alike: its tenant, and whether it writes or waits. */
+function kindOf({ path, idempotencyKey, waitMs, far }: Request): string {
+  return [...path.split(/[/?]/, 4), idempotencyKey !== undefined, waitMs, far].join();
 }
 
 /** A node's last word: a success, or a refusal that no retry would change. */
@@ -67,7 +83,6 @@ export class Answer {
 interface Miss {
   error: errors.HomeportError;
   fromNode?: boolean;
-  mayBeApplied?: boolean;
   silent?: boolean;
 }
 
@@ -75,24 +90,56 @@ interface Miss {
 export class Region {
   avoided = false;
   nextProbe = 0;
+  /** The last is for the requests that a cut would hold. */
+  readonly lanes = { reads: new Lane(), writes: new Lane(), far: new Lane() };
+  url: string;
   #strikes = 0;
+  readonly #silentAt = new Map<string, number>();
+  /** The start of the oldest request that its caller gave up on at this node. */
+  #unansweredSince: number | undefined;
 
   constructor(
     readonly name: string,
     readonly urls: readonly string[],
-    private current: number,
-  ) {}
-
-  get url(): string {
-    return this.urls[this.current] as string;
+    first: number,
+  ) {
+    this.url = urls[first] as string;
   }
 
-  /** Moves on from a node that has failed. Of many calls that failed there together, only the first counts. */
-  leave(url: string, strikes: number): void {
+  /**
+   * Moves on from a node that has failed. Of many calls that failed there together, only the first counts.
+   * A node that was lately silent comes last, and a refusal that earns no strike is no reason to go back to one.
+   */
+  leave(url: string, strikes: number, silent = false): void {
+    const now = performance.now();
+    if (silent) this.#silentAt.set(url, now);
     if (url !== this.url) return;
-    this.current = (this.current + 1) % this.urls.length;
+    const at = this.urls.indexOf(url);
+    const others = [...this.urls.slice(at + 1), ...this.urls.slice(0, at)];
+    const heard = others.find((other) => now > (this.#silentAt.get(other) ?? -Infinity) + silenceRememberedMs);
+    const choice = heard ?? (strikes > 0 ? others[0] : undefined);
+    if (choice !== undefined) {
+      this.url = choice;
+      this.#unansweredSince = undefined;
+    }
     this.#strikes += strikes;
-    if (this.#strikes >= strikesToAvoid) this.avoid();
+    if (strikes > 0 && this.#strikes >= strikesToAvoid) this.avoid();
+  }
+
+  /** Notes that a node has answered, if only to refuse. */
+  hear(url: string): void {
+    this.#silentAt.delete(url);
+    if (url === this.url) this.#unansweredSince = undefined;
+  }
+
+  /** Notes that a caller gave up on an answer. Callers with less patience than the client also find a silence. */
+  abandon(url: string, due: number): void {
+    if (url !== this.url) return;
+    this.#unansweredSince = Math.min(this.#unansweredSince ?? due, due);
+    if (performance.now() > this.#unansweredSince + readPatienceMs) {
+      this.#unansweredSince = undefined;
+      this.leave(url, strikesForSilence, true);
+    }
   }
 
   avoid(): void {
@@ -110,6 +157,8 @@ export class Region {
 export class Cluster {
   readonly regions: readonly Region[];
   readonly local: Region;
+  /** The kinds of request that were last refused for want of the other region. */
+  readonly cutOff = new Set<string>();
 
   /** The first of the regions is the one to prefer. */
   constructor(
@@ -128,12 +177,22 @@ export class Cluster {
     return this.regions.find((r) => r !== region);
   }
 
-  /** Returns a node's last word, or throws why there is none. */
+  /** Whether a region is avoided, and the other is not. */
+  isWorse(region: Region): boolean {
+    return region.avoided && this.regions.some((other) => !other.avoided);
+  }
+
+  /** Returns a node's last word, or throws why there is none. However a write ends, its error has any doubt. */
   async call(request: Request, onlyVia?: Region): Promise<Answer> {
     const call = new Call(this, request, onlyVia !== undefined);
-    const answer = await call.insist(onlyVia ?? (this.local.avoided ? await this.#detour(request) : this.local));
-    const doubtful = answer.unconfirmed && request.idempotencyKey === undefined && onlyVia === undefined;
-    return doubtful ? call.secondOpinion(answer) : answer;
+    try {
+      const answer = await call.insist(onlyVia ?? (this.local.avoided ? await this.#detour(request) : this.local));
+      if (answer.error) call.mark(answer.error);
+      const doubtful = answer.unconfirmed && request.idempotencyKey === undefined && onlyVia === undefined;
+      return doubtful ? await call.secondOpinion(answer) : answer;
+    } catch (error) {
+      throw call.mark(error);
+    }
   }
 
   /** Chooses the first region of a call while the local one is avoided. */
@@ -144,10 +203,7 @@ export class Cluster {
     if (performance.now() < local.nextProbe) return other;
     local.avoid(); // so that no other call waits for the same answer
     const origin = local.url;
-    const patienceMs = Math.min(probePatienceMs, timeoutMs / 2);
-    const probe = { method: "GET", origin, path: "/readyz", headers: {}, body: null, signal };
-    const reply = await this.transport.send({ ...probe, patienceMs, leftMs: patienceMs });
-    if (!(reply instanceof NoReply) && reply.status === 200) {
+    if (await this.transport.probe(origin, "/readyz", Math.min(probePatienceMs, timeoutMs / 2), signal)) {
       local.trust();
       return local;
     }
@@ -163,6 +219,7 @@ class Call {
   /** A retry that the deadline cut short would only turn a plain refusal into an unknown outcome. */
   readonly #lastRetry: number;
   #mayBeApplied = false;
+  #far: boolean;
   #misses = 0;
   #silences = 0;
   /** The miss that best says why the call has not succeeded. */
@@ -180,21 +237,28 @@ class Call {
   ) {
     this.#deadline = this.#started + request.timeoutMs;
     this.#lastRetry = this.#deadline - Math.min(lastChanceMs, request.timeoutMs / 4);
+    this.#far = request.far || (cluster.cutOff.size > 0 && cluster.cutOff.has(kindOf(request)));
   }
 
   async insist(first: Region): Promise<Answer> {
     for (let region = first; ;) {
-      const { url } = region;
-      const outcome = await this.#attempt(region, url);
+      const outcome = await this.#attemptInTurn(region);
+      if (outcome === undefined) {
+        if (performance.now() >= this.#lastRetry) {
+          const crowded = "the client had so many calls under way that this one was never sent";
+          throw this.#cause?.error ?? new errors.UnavailableError(crowded);
+        }
+        region = this.cluster.other(region) ?? region;
+        continue;
+      }
       if (!(outcome instanceof Answer)) {
-        this.#note(outcome, region, url);
         region = this.#nextRegion(outcome, region);
       } else if (outcome.error && this.#mayAppeal(outcome)) {
         this.#cause ??= { error: outcome.error };
         region = this.cluster.local;
       } else {
         if (!outcome.unconfirmed) region.trust();
-        if (outcome.error) this.#mark(outcome.error);
+        if (this.#far) this.cluster.cutOff.delete(kindOf(this.request));
         return outcome;
       }
       await pause(this.#pauseOrGiveUp(this.#cause as Miss), this.request.signal);
@@ -206,66 +270,126 @@ class Call {
     doubtful.via.avoid();
     const other = this.cluster.other(doubtful.via);
     for (let i = 0; other && i < strikesToAvoid && performance.now() < this.#lastRetry; i++) {
-      const { url } = other;
-      const outcome = await this.#attempt(other, url);
+      const outcome = await this.#attemptInTurn(other);
+      if (outcome === undefined) break;
       if (outcome instanceof Answer) {
         if (outcome.unconfirmed || outcome.error instanceof errors.UnauthenticatedError) break;
         other.trust();
         return outcome;
       }
-      this.#note(outcome, other, url);
       if (outcome.fromNode && outcome.error.code !== "unavailable") break;
     }
     return doubtful;
   }
 
-  async #attempt(region: Region, url: string): Promise<Answer | Miss> {
+  /** Returns the error that tells the caller of a write its key, and whether it may have been applied. */
+  mark(thrown: unknown): unknown {
+    const { signal, idempotencyKey } = this.request;
+    const aborted = signal?.aborted && thrown === signal.reason;
+    if (aborted && !this.#mayBeApplied) return thrown;
+    const error = aborted ? abortedBy(thrown) : thrown;
+    if (!(error instanceof errors.HomeportError)) return error;
+    error.outcomeUnknown = this.#mayBeApplied;
+    error.idempotencyKey = idempotencyKey;
+    if (error.outcomeUnknown) error.message += " (the write may have been applied)";
+    return error;
+  }
+
+  /** Returns undefined, with nothing sent, if the turn comes too late or the client has left the region meanwhile. */
+  async #attemptInTurn(region: Region): Promise<Answer | Miss | undefined> {
+    const { cluster, request } = this;
+    if (request.polls) return this.#attempt(region);
+    const usual = request.idempotencyKey === undefined ? region.lanes.reads : region.lanes.writes;
+    const lane = this.#far ? region.lanes.far : usual;
+    const mayMove = !this.pinned && !cluster.isWorse(region);
+    const waits = !lane.tryEnter();
+    if (waits && !(await lane.enter(this.#lastRetry, request.signal))) return undefined;
+    try {
+      if (waits && (performance.now() >= this.#lastRetry || (mayMove && cluster.isWorse(region)))) return undefined;
+      return await this.#attempt(region);
+    } finally {
+      lane.leave();
+    }
+  }
+
+  async #attempt(region: Region): Promise<Answer | Miss> {
+    const { url } = region;
+    const due = performance.now() + this.request.waitMs;
+    this.request.signal?.throwIfAborted();
+    try {
+      const outcome = await this.#ask(region, url);
+      if (!(outcome instanceof Answer)) this.#note(outcome, region, url);
+      return outcome;
+    } catch (error) {
+      region.abandon(url, due);
+      throw error;
+    }
+  }
+
+  async #ask(region: Region, url: string): Promise<Answer | Miss> {
     const { cluster, request } = this;
     if (cluster.name === undefined) {
-      const greeting = await this.#send("GET", url, "/healthz", {}, null);
+      const greeting = await cluster.transport.send(this.#send("GET", url, "/healthz", {}, null));
       const name = greeting instanceof NoReply ? undefined : greeting.headers["homeport-cluster"];
-      if (!name) return { ...unanswered(url, greeting), mayBeApplied: false };
+      if (!name) return unanswered(url, greeting);
       cluster.name ??= name;
     }
     const headers = { authorization: cluster.authorization, "homeport-cluster": cluster.name, ...request.headers };
-    const reply = await this.#send(request.method, url, request.path, headers, request.body);
-    if (reply instanceof NoReply || reply.headers["homeport-cluster"] !== cluster.name) return unanswered(url, reply);
-    if (reply.status < 300) return new Answer(reply, undefined, region);
-    const problem = decode(reply.body) as api.Problem;
-    const error = fromProblem(problem);
-    error.requestId = reply.headers["homeport-request-id"];
-    if (passing.has(error.code)) return { error, fromNode: true, mayBeApplied: problem.outcome === "unknown" };
-    this.#mayBeApplied ||= problem.outcome === "unknown";
-    return new Answer(reply, error, region);
+    const send = this.#send(request.method, url, request.path, headers, request.body);
+    let refused = false; // Only a refusal shows that a request which was sent has had no effect.
+    try {
+      const reply = await cluster.transport.send(send);
+      if (reply instanceof NoReply || reply.headers["homeport-cluster"] !== cluster.name) {
+        refused = !(reply instanceof NoReply) && reply.status >= 400 && !isPassing(reply);
+        return unanswered(url, reply);
+      }
+      region.hear(url);
+      if (reply.status < 300) return new Answer(reply, undefined, region);
+      const error = refusal(reply);
+      if (error === undefined) return unanswered(url, reply);
+      refused = error.problem?.outcome !== "unknown";
+      return passing.has(error.code) ? { error, fromNode: true } : new Answer(reply, error, region);
+    } finally {
+      if (request.idempotencyKey !== undefined && send.sent && !refused) this.#mayBeApplied = true;
+    }
   }
 
-  #send(method: string, origin: string, path: string, headers: Request["headers"], body: Buffer | null) {
+  #send(method: string, origin: string, path: string, headers: Request["headers"], body: Buffer | null): Send {
     const { idempotencyKey, waitMs, signal } = this.request;
     const usual = idempotencyKey === undefined ? readPatienceMs : writePatienceMs;
-    const leftMs = Math.max(this.#deadline - performance.now(), shortestAttemptMs);
-    const patienceMs = Math.min(waitMs + usual * 2 ** Math.min(this.#silences >> 1, 8), leftMs);
-    return this.cluster.transport.send({ method, origin, path, headers, body, patienceMs, leftMs, signal });
+    const patienceMs = waitMs + usual * 2 ** Math.min(this.#silences >> 1, 8);
+    const deadline = Math.max(this.#deadline, performance.now() + shortestAttemptMs);
+    return { method, origin, path, headers, body, patienceMs, deadline, signal, sent: false };
   }
 
   #note(miss: Miss, region: Region, url: string): void {
     this.#misses++;
     if (miss.silent) this.#silences++;
-    if (miss.mayBeApplied) this.#mayBeApplied = true;
     this.#asked.push(region);
     if (miss.fromNode) this.#answering.push(region);
     if (miss.fromNode || !this.#cause?.fromNode) this.#cause = miss;
     if (miss.error instanceof errors.WrongClusterError) this.#strangers.push(url);
-    if (miss.error.code === "fenced") region.avoid();
-    else if (miss.error.code === "unavailable" || !miss.fromNode) region.leave(url, miss.silent ? 2 : 1);
+    const { code } = miss.error;
+    if (needsOtherRegion.has(code)) {
+      this.#far = true;
+      this.cluster.cutOff.add(kindOf(this.request));
+    }
+    if (code === "fenced") region.avoid();
+    else if (miss.silent) region.leave(url, strikesForSilence, true);
+    else if (code === "unavailable" || !miss.fromNode) region.leave(url, 1);
+    else if (thisNodeOnly.has(code)) region.leave(url, 0);
   }
 
   #nextRegion(miss: Miss, region: Region): Region {
     const other = this.cluster.other(region);
     if (other === undefined || this.pinned || miss.error.code === "overloaded") return region;
-    if (other.avoided && !region.avoided && performance.now() < other.nextProbe) return region;
-    const otherIsBetter = (region.avoided && !other.avoided) || (miss.silent && this.#answering.includes(other));
+    const scouting = this.cluster.isWorse(other);
+    if (scouting && performance.now() < other.nextProbe) return region;
+    const otherIsBetter = this.cluster.isWorse(region) || (miss.silent && this.#answering.includes(other));
     const wholeRegion = miss.fromNode && miss.error.code !== "unavailable";
-    return wholeRegion || otherIsBetter || this.#misses % strikesToAvoid === 0 ? other : region;
+    if (!(wholeRegion || otherIsBetter || this.#misses % strikesToAvoid === 0)) return region;
+    if (scouting) other.avoid(); // so that no other call waits for the same answer
+    return other;
   }
 
   /** A credential made during a cut is known in one region only, so the far one's refusal proves little. */
@@ -285,49 +409,50 @@ class Call {
       ms = shortestPauseMs; // Its age says only how long some nodes kept it, and there are others.
     }
     ms *= 0.5 + Math.random();
-    const last = this.#outcomeUnknown ? Math.min(this.#lastRetry, this.#started + keyProtectsMs) : this.#lastRetry;
+    const last = this.#mayBeApplied ? Math.min(this.#lastRetry, this.#started + keyProtectsMs) : this.#lastRetry;
     const allStrangers = this.cluster.regions.every((r) => r.urls.every((url) => this.#strangers.includes(url)));
-    if (allStrangers || error instanceof errors.TooLargeError || now + ms > last) {
-      throw this.#mark(error);
-    }
+    if (allStrangers || error instanceof errors.TooLargeError || now + ms > last) throw error;
     return ms;
-  }
-
-  get #outcomeUnknown(): boolean {
-    return this.#mayBeApplied && this.request.idempotencyKey !== undefined;
-  }
-
-  #mark(error: errors.HomeportError): errors.HomeportError {
-    error.outcomeUnknown = this.#outcomeUnknown;
-    error.idempotencyKey = this.request.idempotencyKey;
-    if (error.outcomeUnknown) error.message += " (the write may have been applied)";
-    return error;
   }
 }
 
-/** Sleeps, or throws the signal's own reason. */
-export async function pause(ms: number, signal: AbortSignal | undefined): Promise<void> {
-  await sleep(ms, undefined, { signal }).catch(() => signal?.throwIfAborted());
+function abortedBy(reason: unknown): errors.AbortedError {
+  const error = new errors.AbortedError(reason instanceof Error ? reason.message : "by its signal", { cause: reason });
+  if (reason instanceof Error) error.name = reason.name;
+  return error;
 }
 
 const classes = new Map(Object.values(errors).map((kind) => [kind.code, kind]));
 
-/** A code of a later release gives the base class. */
-function fromProblem(problem: api.Problem): errors.HomeportError {
-  return new (classes.get(problem.code) ?? errors.HomeportError)(problem.detail, { problem });
+/** Returns a node's refusal, or undefined if a proxy has put something else in its place. */
+function refusal(reply: Reply): errors.HomeportError | undefined {
+  let problem: api.Problem | null;
+  try {
+    problem = decode(reply.body) as api.Problem | null;
+  } catch {
+    return undefined;
+  }
+  if (typeof problem?.code !== "string") return undefined;
+  // A code of a later release gives the base class.
+  const error = new (classes.get(problem.code) ?? errors.HomeportError)(problem.detail, { problem });
+  error.requestId = reply.headers["homeport-request-id"];
+  return error;
+}
+
+function isPassing({ status }: Reply): boolean {
+  return status >= 500 || status === 408 || status === 429;
 }
 
 /** Judges silence, or an answer that is not in the cluster's name, such as a proxy's. */
 function unanswered(url: string, reply: Reply | NoReply): Miss {
   if (reply instanceof NoReply) {
     const error = new (reply.untrusted ? errors.WrongClusterError : errors.UnavailableError)(`${url}: ${reply.reason}`);
-    return { error, mayBeApplied: reply.sent, silent: reply.silent };
+    return { error, silent: reply.silent };
   }
   const said = `${url} answers ${reply.status} ${reply.body.slice(0, 300).trim()}`;
-  if (reply.status >= 500 || [408, 429].includes(reply.status)) {
-    return { error: new errors.UnavailableError(said), mayBeApplied: true };
-  }
+  if (isPassing(reply)) return { error: new errors.UnavailableError(said) };
   if ([413, 414, 431].includes(reply.status)) return { error: new errors.TooLargeError(said) };
-  const error = new errors.WrongClusterError(`${said}; it is no node of this cluster, or of a release before 0.4.0`);
-  return { error, mayBeApplied: reply.status < 400 };
+  return {
+    error: new errors.WrongClusterError(`${said}; it is no node of this cluster, or of a release before 0.4.0`),
+  };
 }

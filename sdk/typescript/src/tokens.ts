@@ -4,10 +4,11 @@
 // region that returns on old disks loses seq 10 and gives out seq 5 in the same epoch. So a token is dropped only on a
 // node's word: for a later one of the same epoch and span, or once a read has asked what became of it.
 
-import { HomeportError, InvalidError, TenantNotFoundError, UnavailableError } from "./errors.js";
+import { pause } from "./alarm.js";
+import { ClosedError, HomeportError, InvalidError, TenantNotFoundError, UnavailableError } from "./errors.js";
 import { decode, encode } from "./json.js";
 import { header } from "./request.js";
-import { type Answer, type Cluster, pause, type Request } from "./routing.js";
+import type { Answer, Cluster, Request } from "./routing.js";
 
 // How long a node waits for a token's write.
 const tokenWaitMs = 1000;
@@ -139,7 +140,7 @@ async function askAgain(cluster: Cluster, first: Answer, request: Request, write
   for (const via of new Set([first.via, cluster.regions.find((r) => r.name === first.answerer) ?? first.via])) {
     const timeoutMs = Math.min(questionTimeoutMs, deadline - performance.now());
     const fate = await cluster.call(withToken(request, write.token, timeoutMs), via).catch((error) => {
-      if (!(error instanceof HomeportError)) throw error;
+      if (!(error instanceof HomeportError) || error instanceof ClosedError) throw error;
     });
     if (!fate) continue;
     if (cutOff(fate) || ofDeletedTenant(fate)) return fate;

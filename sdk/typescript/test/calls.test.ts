@@ -132,6 +132,28 @@ test("bad keys and documents are refused", async () => {
   }
 });
 
+test("a value is saved as it was given, or refused", async (t) => {
+  const tenant = await newTenant();
+  Object.assign(BigInt.prototype, { toJSON: () => "a string" });
+  t.after(() => Reflect.deleteProperty(BigInt.prototype, "toJSON"));
+  await db.put(tenant, "k", {
+    id: 2n ** 60n,
+    due: new Date(0),
+    zero: -0,
+    none: undefined,
+    own: { toJSON: () => [1n] },
+  });
+  const saved = { id: 2n ** 60n, due: "1970-01-01T00:00:00.000Z", zero: -0, own: [1] };
+  const cycle: unknown[] = [];
+  cycle.push(cycle);
+  const changed = [[undefined], Array(1), [() => {}], /x/, new Error("e"), new Uint8Array(1), Promise.resolve(), cycle];
+  for (const due of [new Date("no date"), { toJSON: () => Number.NaN }, { toJSON: () => new Map() }, ...changed]) {
+    await assert.rejects(db.merge(tenant, "k", { due }), InvalidError);
+    assert.throws(() => db.query(tenant, "by-due", { start: due }), InvalidError);
+  }
+  assert.deepEqual((await db.get(tenant, "k")).value, saved);
+});
+
 test("no number is changed", async () => {
   const tenant = await newTenant();
   const exact = ["0.10000000000000000001", "1e400", "-1e-400", "9007199254740993.0"].map((text) => new Decimal(text));

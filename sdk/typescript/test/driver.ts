@@ -1,7 +1,10 @@
 // Lets the scenarios of test/clients use this client. Its doc.go has the protocol.
 
+import assert from "node:assert/strict";
+import { randomInt } from "node:crypto";
 import { createInterface } from "node:readline";
-import { type api, Client, HomeportError, type Region } from "homeport";
+import { setTimeout as sleep } from "node:timers/promises";
+import { type api, Client, ClosedError, HomeportError, type Region } from "homeport";
 
 interface Order {
   do: string;
@@ -18,8 +21,9 @@ const root = Client.fromClusterFile(process.argv[2] ?? "");
 let db = root;
 let feed: AsyncGenerator<api.ChangesResponse, void> | undefined;
 const copy = new Map<string, unknown>();
+const lingering: Promise<unknown>[] = [];
 
-async function follow(tenant: string, key: string): Promise<unknown> {
+async function follow(tenant: string, key: string): Promise<Record<string, unknown>> {
   feed ??= db.changes({ tenant });
   while (!copy.has(key)) {
     for (const change of (await feed.next()).value?.items ?? []) {
@@ -43,6 +47,37 @@ async function expire(tenant: string): Promise<unknown> {
   return null;
 }
 
+async function records(tenant: string, timeoutMs: number): Promise<Record<string, unknown>> {
+  const all = new Map<string, unknown>();
+  for await (const record of db.records(tenant, { timeoutMs })) all.set(record.key, record.value);
+  return Object.fromEntries(all);
+}
+
+async function saveAgain(tenant: string, key: string, timeoutMs: number): Promise<void> {
+  await db.put(tenant, "by-get", (await db.get(tenant, key, { latest: true })).value);
+  await db.put(tenant, "by-list", (await records(tenant, timeoutMs))[key]);
+  await db.put(tenant, "by-feed", (await follow(tenant, key))[key]);
+}
+
+/** Returns the record, or undefined if the call is aborted first. */
+function getWithin(ms: number, tenant: string, key: string): Promise<{ value: unknown } | undefined> {
+  const signal = AbortSignal.timeout(ms);
+  return db
+    .get(tenant, key, { signal })
+    .catch((error) => (error === signal.reason ? undefined : Promise.reject(error)));
+}
+
+async function cancelAtRandom(tenant: string, caller: number): Promise<void> {
+  for (let i = 0; i < 200; i++) {
+    const record = await getWithin(randomInt(10), tenant, String(caller));
+    if (record) assert.equal(record.value, caller);
+  }
+}
+
+async function exhaust(pages: AsyncIterable<unknown>): Promise<void> {
+  for await (const _ of pages);
+}
+
 async function obey({ tenant, key, value, timeout_ms: timeoutMs, ...order }: Order): Promise<unknown> {
   const options = {
     timeoutMs,
@@ -60,11 +95,8 @@ async function obey({ tenant, key, value, timeout_ms: timeoutMs, ...order }: Ord
       return (await db.add(tenant, key, "/n", 1, options)).results[0].value;
     case "get":
       return (await db.get(tenant, key, { latest: order.latest, timeoutMs })).value;
-    case "records": {
-      const all = new Map<string, unknown>();
-      for await (const record of db.records(tenant, { timeoutMs })) all.set(record.key, record.value);
-      return Object.fromEntries(all);
-    }
+    case "records":
+      return records(tenant, timeoutMs);
     case "replay": {
       const keys = [];
       for await (const item of db.stranded({ tenant, state: "open", complete: true, timeoutMs })) {
@@ -76,6 +108,31 @@ async function obey({ tenant, key, value, timeout_ms: timeoutMs, ...order }: Ord
       return follow(tenant, key);
     case "expire":
       return expire(tenant);
+    case "copy":
+      await saveAgain(tenant, key, timeoutMs);
+      return null;
+    case "crowd":
+      await Promise.all(Array.from({ length: value as number }, () => db.add(tenant, key, "/n", 1, options)));
+      return null;
+    case "hurry":
+      while (!(await getWithin(500, tenant, key)));
+      return null;
+    case "cancel":
+      await Promise.all(Array.from({ length: value as number }, (_, caller) => cancelAtRandom(tenant, caller)));
+      return null;
+    case "linger":
+      for (let i = 0; i < (value as number); i++) {
+        lingering.push(db.put(tenant, key, 1, { ...options, durability: "both" }).catch((error) => error));
+        lingering.push(exhaust(db.changes({ tenant: "quiet" })).catch((error) => error));
+      }
+      return sleep(1000, null);
+    case "close":
+      await db.close();
+      for (const end of await Promise.all(lingering)) assert.ok(end instanceof ClosedError, String(end));
+      throw await lingering[0];
+    case "drain":
+      await exhaust(db.changes({ tenant, follow: false, timeoutMs }));
+      return null;
     case "export":
       return db.exportSession();
     case "import":

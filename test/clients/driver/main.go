@@ -3,6 +3,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"crypto/x509"
@@ -11,6 +12,7 @@ import (
 	"fmt"
 	"iter"
 	"log"
+	"net"
 	"os"
 	"time"
 
@@ -30,8 +32,9 @@ type records = map[string]json.RawMessage
 
 type driver struct {
 	*client.Client
-	nextPage func() (*pb.ChangesResponse, error, bool)
-	copied   records
+	nextPage  func() (*pb.ChangesResponse, error, bool)
+	copied    records
+	lingering chan error
 }
 
 func main() {
@@ -82,6 +85,11 @@ func connect(path string) (*client.Client, error) {
 	for _, node := range file.Regions["west"] {
 		config.West = append(config.West, node.GRPC)
 	}
+	if len(config.East) == 1 && len(config.West) == 0 { // It may be a proxy's, which the client would go around.
+		config.Dial = func(ctx context.Context, _ pb.Region, _ string) (net.Conn, error) {
+			return new(net.Dialer).DialContext(ctx, "tcp", config.East[0])
+		}
+	}
 	if file.CA != "" {
 		authority, err := os.ReadFile(file.CA)
 		if err != nil {
@@ -128,6 +136,19 @@ func (d *driver) obey(o order) (any, error) {
 		return d.follow(o.Tenant, o.Key)
 	case "expire":
 		return d.expire(ctx, o.Tenant)
+	case "copy":
+		return nil, d.copy(ctx, o.Tenant, o.Key)
+	case "crowd":
+		return nil, d.crowd(ctx, o)
+	case "hurry":
+		return nil, d.hurry(ctx, o)
+	case "cancel":
+		return nil, d.cancel(ctx, o)
+	case "linger":
+		d.linger(o)
+		return nil, nil
+	case "close":
+		return nil, cmp.Or(d.Close(), <-d.lingering)
 	}
 	return nil, fmt.Errorf("there is no order %q", o.Do)
 }
@@ -154,6 +175,19 @@ func (d *driver) records(ctx context.Context, tenant string) (records, error) {
 		all[record.Key] = record.Value
 	}
 	return all, nil
+}
+
+func (d *driver) copy(ctx context.Context, tenant, key string) error {
+	read, errGet := d.Get(ctx, tenant, key, client.Latest())
+	listed, errList := d.records(ctx, tenant)
+	followed, errFeed := d.follow(tenant, key)
+	err := errors.Join(errGet, errList, errFeed)
+	for way, value := range (records{"get": read.GetValue(), "list": listed[key], "feed": followed[key]}) {
+		if err == nil {
+			_, err = d.Put(ctx, tenant, "by-"+way, value)
+		}
+	}
+	return err
 }
 
 func (d *driver) replay(ctx context.Context, tenant string) ([]string, error) {

@@ -3,16 +3,19 @@
 It gives each write an idempotency key, retries within a deadline, goes around dead nodes and regions, keeps to one
 cluster, and reads its own writes.
 
-All of that is written once, as plans (`_plan`): generators that yield the requests to send and the pauses to make.
+All of that is written once, as plans (`_plan`): generators that yield each wait, for a socket or a pause.
 `_calls` has a plan for each method, on top of `_tokens`, which reads a session's own writes, and `_routing`, which
-chooses nodes and retries. `Client` and `AsyncClient` only carry plans out. `api` has the types of the HTTP API.
+chooses nodes and retries. That sends each attempt through `_transport`. `Client` and `AsyncClient` only do the waiting.
+`api` has the types of the HTTP API.
 """
 
 from . import api
 from ._async import AsyncClient
+from ._json import Numeral
 from ._results import Page, Record, Saved
 from ._sync import Client
 from .errors import (
+    ClosedError,
     ConflictError,
     DiskFullError,
     FencedError,
@@ -41,6 +44,7 @@ from .errors import (
 __all__ = [
     "AsyncClient",
     "Client",
+    "ClosedError",
     "ConflictError",
     "DiskFullError",
     "FencedError",
@@ -51,6 +55,7 @@ __all__ = [
     "LostError",
     "NotCaughtUpError",
     "NotFoundError",
+    "Numeral",
     "OverloadedError",
     "OwnerUnreachableError",
     "Page",

@@ -1,19 +1,68 @@
 """Carries plans out, on asyncio's loop."""
 
 import asyncio
-import ssl
-from collections.abc import AsyncIterator, Callable, Coroutine
+import contextlib
+from collections.abc import AsyncIterator, Callable, Coroutine, Generator
+from concurrent.futures import Future
 from typing import Any, Concatenate, ParamSpec, Self, TypeVar
 
-import httpx
-
-from ._base import KEPT_CONNECTIONS, BaseClient, http_request, no_reply
+from . import _process
+from ._base import BaseClient
 from ._calls import Calls
-from ._plan import Emit, NoReply, Pause, Plan, Reply, Send, Stream
+from ._plan import Emit, FutureWait, Plan, SocketWait, Stream, Wait, in_thread, interrupt
 from ._signature import described
 
 P = ParamSpec("P")
 T = TypeVar("T")
+
+
+async def _await(plan: Generator[Any, None, Any], wait: Wait) -> None:
+    try:
+        await _wait(wait)
+    except BaseException as cause:
+        interrupt(plan, cause)
+        raise
+
+
+async def _wait(wait: Wait) -> None:
+    loop = asyncio.get_running_loop()
+    process = _process.current()
+    woken = loop.create_future()
+
+    def wake() -> None:
+        if not woken.done():
+            woken.set_result(None)
+
+    def wake_from_thread(_: Future[Any]) -> None:
+        with contextlib.suppress(RuntimeError):  # The loop has been closed.
+            loop.call_soon_threadsafe(wake)
+
+    watched = None
+    if isinstance(wait, FutureWait):
+        wait.future.add_done_callback(wake_from_thread)
+    elif isinstance(wait, SocketWait):
+        try:
+            watched = _watch(loop, wait, wake)
+        except NotImplementedError:  # The default loop on Windows watches no sockets.
+            in_thread(wait.block).add_done_callback(wake_from_thread)
+    timer = loop.call_later(wait.seconds, wake)
+    try:
+        await woken
+    finally:
+        timer.cancel()
+        # A forked child shares the loop's selector with its parent, and must leave it alone.
+        if watched is not None and process is _process.current():
+            loop.remove_reader(watched)
+            loop.remove_writer(watched)
+
+
+def _watch(loop: asyncio.AbstractEventLoop, wait: SocketWait, wake: Callable[[], None]) -> int:
+    descriptor = wait.sock.fileno()
+    if wait.reading:
+        loop.add_reader(descriptor, wake)
+    if wait.writing:
+        loop.add_writer(descriptor, wake)
+    return descriptor
 
 
 def _method(
@@ -21,14 +70,13 @@ def _method(
 ) -> Callable[Concatenate["AsyncClient", P], Coroutine[Any, Any, T]]:
     async def method(client: "AsyncClient", /, *args: P.args, **kwargs: P.kwargs) -> T:
         plan = make(client._calls, *args, **kwargs)
-        outcome = None
         while True:
             try:
-                step = plan.send(outcome)
+                step = next(plan)
             except StopIteration as end:
                 result: T = end.value
                 return result
-            outcome = await client._perform(step)
+            await _await(plan, step)
 
     return described(method, make)
 
@@ -38,25 +86,20 @@ def _iterator(
 ) -> Callable[Concatenate["AsyncClient", P], AsyncIterator[T]]:
     async def iterator(client: "AsyncClient", /, *args: P.args, **kwargs: P.kwargs) -> AsyncIterator[T]:
         plan = make(client._calls, *args, **kwargs)
-        outcome = None
-        while True:
-            try:
-                step = plan.send(outcome)
-            except StopIteration:
-                return
+        for step in plan:
             if isinstance(step, Emit):
                 for item in step.items:
                     yield item
             else:
-                outcome = await client._perform(step)
+                await _await(plan, step)
 
     return described(iterator, make, AsyncIterator)
 
 
 class AsyncClient(BaseClient):
-    """A client for asyncio. Make one for each event loop.
+    """A client for asyncio. Make one for a program.
 
-    A write that is cancelled may still be applied. Give it your own `idempotency_key` if you will repeat it.
+    A write that is cancelled may still be applied. Its CancelledError then has `outcome_unknown` and `idempotency_key`.
     """
 
     create_tenant = _method(Calls.create_tenant)
@@ -84,32 +127,12 @@ class AsyncClient(BaseClient):
     changes = _iterator(Calls.changes)
 
     async def aclose(self) -> None:
-        """Close the connections. On a session this does nothing."""
+        """Close the connections, and end any calls with ClosedError. On a session this does nothing."""
         if self._owns_connections:
-            await self._http.aclose()
+            self._calls.cluster.transport.close()
 
     async def __aenter__(self) -> Self:
         return self
 
     async def __aexit__(self, *_: object) -> None:
         await self.aclose()
-
-    def _connect(self, verify: ssl.SSLContext, limits: httpx.Limits) -> None:
-        self._http = httpx.AsyncClient(verify=verify, limits=limits, trust_env=False)
-        # Further calls queue here. httpx would look at every one that waits, whenever any ends.
-        self._turns = asyncio.Semaphore(KEPT_CONNECTIONS)
-
-    async def _perform(self, step: Send | Pause) -> Reply | NoReply | None:
-        if isinstance(step, Pause):
-            await asyncio.sleep(step.seconds)
-            return None
-        begun = False
-        try:
-            async with asyncio.timeout(step.left), self._turns:
-                begun = True
-                response = await self._http.send(http_request(step))
-        except TimeoutError:
-            return NoReply("no answer before the deadline", sent=begun, silent=begun)
-        except httpx.RequestError as error:
-            return no_reply(error)
-        return Reply(response.status_code, dict(response.headers.items()), response.content)

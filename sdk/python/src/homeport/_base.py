@@ -1,4 +1,4 @@
-"""What Client and AsyncClient share beyond their calls: settings, sessions, and the reading of httpx's errors."""
+"""What Client and AsyncClient share beyond their calls: settings and sessions."""
 
 import copy
 import json
@@ -8,18 +8,14 @@ from collections.abc import Sequence
 from pathlib import Path
 from typing import Any, Self, TypedDict, Unpack
 
-import httpx
-
 from ._calls import Calls, positive
+from ._connection import Origin
 from ._options import Region
-from ._plan import NoReply, Send
 from ._request import header
 from ._routing import Cluster
 from ._tokens import Tokens
+from ._transport import Transport
 from .errors import InvalidError
-
-_CONNECT_TIMEOUT = 2.0
-KEPT_CONNECTIONS = 100
 
 
 class FileOptions(TypedDict, total=False):
@@ -65,13 +61,9 @@ class BaseClient:
         header("token", token)
         if cluster is not None:
             header("cluster", cluster)
-        self._calls = Calls(Cluster(urls, local, cluster, token), Tokens(), positive(timeout), decimals)
+        transport = Transport((url for listed in urls.values() for url in listed), _trusting(ca))
+        self._calls = Calls(Cluster(transport, urls, local, cluster, token), Tokens(), positive(timeout), decimals)
         self._owns_connections = True
-        limits = httpx.Limits(max_connections=None, max_keepalive_connections=KEPT_CONNECTIONS, keepalive_expiry=60)
-        self._connect(verify=_trusting(ca), limits=limits)
-
-    def _connect(self, verify: ssl.SSLContext, limits: httpx.Limits) -> None:
-        raise NotImplementedError
 
     @classmethod
     def from_cluster_file(cls, path: str | os.PathLike[str], **options: Unpack[FileOptions]) -> Self:
@@ -120,14 +112,14 @@ def _without_repeats(members: list[tuple[str, Any]]) -> dict[str, Any]:
 def _urls(region: str, listed: Sequence[str], ca: object) -> list[str]:
     if isinstance(listed, str):
         raise InvalidError(f"{region} is one string; give a list of URLs")
-    schemes = ("https",) if ca else ("http", "https")
+    form = "https://HOST:PORT" if ca else "http://HOST:PORT or https://HOST:PORT"
     for url in listed:
         try:
-            parsed = httpx.URL(url)
-        except (httpx.InvalidURL, TypeError) as error:
-            raise InvalidError(f"{url!r} is not a URL: {error}") from error
-        if parsed.scheme not in schemes or not parsed.host or parsed.raw_path != b"/":
-            raise InvalidError(f"{url!r} must be {' or '.join(s + '://HOST:PORT' for s in schemes)}")
+            origin = Origin.of(url)
+        except (AttributeError, TypeError, ValueError) as error:
+            raise InvalidError(f"{url!r} must be {form}: {error}") from error
+        if ca and not origin.secure:
+            raise InvalidError(f"{url!r} must be {form}")
     return list(dict.fromkeys(url.rstrip("/") for url in listed))
 
 
@@ -136,17 +128,3 @@ def _trusting(ca: str | os.PathLike[str] | None) -> ssl.SSLContext:
         return ssl.create_default_context(cafile=ca)
     except OSError as error:
         raise InvalidError(f"the authority's certificate cannot be read from {ca}: {error}") from error
-
-
-def http_request(step: Send) -> httpx.Request:
-    timeout = step.timeout
-    timeouts = {"connect": min(timeout, _CONNECT_TIMEOUT), "read": timeout, "write": timeout, "pool": timeout}
-    headers = [(name.encode(), value) for name, value in step.headers.items()]
-    return httpx.Request(step.method, step.url, headers=headers, content=step.body, extensions={"timeout": timeouts})
-
-
-def no_reply(error: httpx.RequestError) -> NoReply:
-    unsent = isinstance(error, httpx.ConnectError | httpx.ConnectTimeout | httpx.PoolTimeout)
-    reason = str(error) or type(error).__name__
-    silent = isinstance(error, httpx.TimeoutException)
-    return NoReply(reason, not unsent, silent, untrusted="CERTIFICATE_VERIFY_FAILED" in reason)

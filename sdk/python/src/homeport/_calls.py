@@ -280,7 +280,8 @@ class Calls:
         """Yield the pages of the change feed. Apply a page's items in order, and store its `next` with their effects.
 
         It outlasts any outage. While no region that holds its lease answers, pages say `unconfirmed`. With
-        `follow=False` it ends at the first page that is `caught_up`, and an outage raises an error.
+        `follow=False` it ends at the first page that is `caught_up`, and raises an error once `timeout` has passed
+        without an item.
 
         With `from_now` and no cursor, the first page is empty, and only writes made after it follow. With `gap="fail"`
         it raises TrimmedError in place of a reset for writes that the logs no longer have.
@@ -289,10 +290,13 @@ class Calls:
         part = partition and f"{partition[0]}/{partition[1]}"
         wait = _FEED_WAIT if follow else 0
         fixed = {"tenant": tenant, "partition": part, "gap": gap, "wait": wait or None, "limit": _PAGE_ITEMS}
+        fruitless = 0.0  # the seconds spent on pages since the last item
         while True:
+            began = time.monotonic()
             place = {"from": "now"} if from_now and not cursor else {"cursor": cursor}
             request = self._request("GET", "/v1/changes" + query({**fixed, **place}), options)
             request.wait = wait
+            request.polls = follow
             request.timeout += wait
             try:
                 answer = yield from self.cluster.call(request)
@@ -302,11 +306,15 @@ class Calls:
                 yield Pause(_POLL_PAUSE)
                 continue
             page: api.ChangesResponse = self._body(_accepted(answer, {"accept_unconfirmed": follow}))
+            fruitless = 0.0 if page["items"] else fruitless + time.monotonic() - began
             yield Emit([page])
             if page["caught_up"] and not follow:
                 return
             if not page["items"] and not page["caught_up"] and page["next"] == cursor:
                 yield Pause(_POLL_PAUSE)
+                fruitless += _POLL_PAUSE
+            if not follow and fruitless >= self._timeout(options):
+                raise UnavailableError("the feed has neither given an item nor caught up in time, as in a cut")
             cursor = page["next"]
 
     # What they share.
@@ -317,6 +325,7 @@ class Calls:
 
     def _request(self, method: str, path: str, options: Options, body: Any = None) -> Request:
         request = Request(method, path, self._timeout(options))
+        request.far = bool(options.get("latest") or options.get("durability"))
         if method != "GET":
             request.body = bounded(_json.encode(body))
             request.headers["content-type"] = b"application/json"

@@ -1,29 +1,65 @@
-"""A plan is a call without its input and output: a generator that yields each step, and is sent what came of it."""
+"""A plan is a call without its waits: a generator that yields each wait, for a client to block on or to await.
 
-from collections.abc import Generator, Mapping
+A wait may end early, so the plan looks for itself at what has happened. If a wait is interrupted, as by a cancellation,
+the plan is thrown an Interrupted, and gives up its connection and its turn.
+"""
+
+import contextlib
+import selectors
+import socket
+import threading
+import time
+from collections.abc import Callable, Generator
+from concurrent.futures import Future, wait
 from dataclasses import dataclass
 from typing import Any, Generic, TypeVar
 
 T = TypeVar("T")
 
+_LONGEST_WAIT = 3600.0  # seconds; the system takes no infinite time
 
-@dataclass(slots=True)
-class Send:
-    """One HTTP request. The plan is sent a Reply or a NoReply."""
 
-    method: str
-    url: str
-    headers: dict[str, bytes]
-    body: bytes | None
-    timeout: float
-    """Seconds for which the node may be silent."""
-    left: float
-    """Seconds until the call's deadline, which bounds any wait for a connection too."""
+class Interrupted(BaseException):
+    """Carries a caller's own exception through a plan, which must not take it for a fault of the network."""
+
+    def __init__(self, cause: BaseException) -> None:
+        self.cause = cause
 
 
 @dataclass(slots=True)
 class Pause:
     seconds: float
+
+    def block(self) -> None:
+        time.sleep(self.seconds)
+
+
+@dataclass(slots=True)
+class SocketWait:
+    """Wait until a socket can be read or written."""
+
+    sock: socket.socket
+    reading: bool
+    writing: bool
+    seconds: float
+
+    def block(self) -> None:
+        events = selectors.EVENT_READ * self.reading | selectors.EVENT_WRITE * self.writing
+        # Unlike the default selector, these need no descriptor of their own.
+        with getattr(selectors, "PollSelector", selectors.SelectSelector)() as selector:
+            selector.register(self.sock, events)
+            selector.select(self.seconds)
+
+
+@dataclass(slots=True)
+class FutureWait:
+    """Wait until a future is done."""
+
+    future: Future[Any]
+    seconds: float
+
+    def block(self) -> None:
+        wait([self.future], self.seconds)
 
 
 @dataclass(slots=True)
@@ -33,23 +69,43 @@ class Emit(Generic[T]):
     items: list[T]
 
 
-@dataclass(slots=True)
-class Reply:
-    status: int
-    headers: Mapping[str, str]
-    body: bytes
+Wait = Pause | SocketWait | FutureWait
+Plan = Generator[Wait, None, T]
+Stream = Generator[Wait | Emit[T], None, None]
 
 
-@dataclass(slots=True)
-class NoReply:
-    reason: str
-    sent: bool
-    """The node may have received the request."""
-    silent: bool
-    """The time ran out, and nothing was refused."""
-    untrusted: bool = False
-    """What listens there has no certificate of the cluster's."""
+def interrupt(plan: Generator[Any, None, Any], cause: BaseException) -> None:
+    """End a plan whose wait has raised."""
+    with contextlib.suppress(Interrupted):
+        plan.throw(Interrupted(cause))
 
 
-Plan = Generator[Send | Pause, Any, T]
-Stream = Generator[Send | Pause | Emit[T], Any, None]
+def until(moment: float) -> float:
+    """Return the seconds to wait for a moment of the monotonic clock."""
+    return min(max(moment - time.monotonic(), 0), _LONGEST_WAIT)
+
+
+def completed(future: Future[Any], deadline: float) -> Plan[bool]:
+    """Wait for a future, and return whether it was done by the deadline."""
+    while not future.done():
+        if time.monotonic() >= deadline:
+            return False
+        yield FutureWait(future, until(deadline))
+    return True
+
+
+def in_thread(work: Callable[[], T]) -> Future[T]:
+    """Begin work that cannot be interrupted. Its thread delays neither other such work nor the program's exit."""
+    future: Future[T] = Future()
+
+    def run() -> None:
+        try:
+            future.set_result(work())
+        except Exception as error:
+            future.set_exception(error)
+
+    try:
+        threading.Thread(target=run, name="homeport", daemon=True).start()
+    except RuntimeError:  # A program that is exiting can start no thread.
+        run()
+    return future

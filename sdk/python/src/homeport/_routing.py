@@ -7,34 +7,42 @@ Invariants:
 
 - Every request names the cluster, and only an answer that repeats that name is believed.
 - A write whose attempt may have arrived ends as a success, or with `outcome_unknown`.
+- A call chooses its node only once it has a turn to send, so none waits for a node that the client has left.
 - An unconfirmed answer is returned only after the other region has been asked.
 
 Threads share a Cluster with no lock. A lost update only makes one call try a worse node first.
 """
 
+import math
 import random
 import time
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field
 
 from . import _json
-from ._plan import NoReply, Pause, Plan, Reply, Send
+from ._connection import Reply
+from ._plan import Interrupted, Pause, Plan, completed
+from ._transport import NoReply, Send, Transport
 from .errors import HomeportError, TooLargeError, UnavailableError, WrongClusterError, from_problem
 
 PASSING = frozenset({"unavailable", "overloaded", "fenced", "owner_unreachable", "not_caught_up"})
 """The refusals that a retry may end."""
+_THIS_NODE_ONLY = frozenset({"not_caught_up", "overloaded"})  # may be true of one node, in a region that is sound
+_NEEDS_OTHER_REGION = frozenset({"owner_unreachable", "not_caught_up"})
 
 # All times are in seconds.
 _READ_PATIENCE = 2.0  # for a node's answer, beyond any wait that was asked for; it doubles after every second silence
 _WRITE_PATIENCE = 3.0
 _PROBE_PATIENCE = 0.5
 _PROBE_GAP = 5.0
+_SILENCE_REMEMBERED = 30.0
 _SHORTEST_PAUSE = 0.004
 _LONGEST_PAUSE = 1.0
 _SHORTEST_ATTEMPT = 0.02
 _LAST_CHANCE = 0.25
 _KEY_PROTECTS = 55 * 60.0  # An idempotency key may expire after an hour, and a retry would then write again.
 _STRIKES_TO_AVOID = 3
+_STRIKES_FOR_SILENCE = 2
 
 
 @dataclass(slots=True)
@@ -47,6 +55,15 @@ class Request:
     writes: bool = False
     wait: float = 0.0
     """How long a sound node may hold the request."""
+    polls: bool = False
+    """It is a long poll, which takes no turn. There are only as many as the program has followers of the feed."""
+    far: bool = False
+    """It asks the node to wait for the other region."""
+
+    @property
+    def kind(self) -> tuple[object, ...]:
+        """What it has in common with requests that a cut treats alike: its tenant, and whether it writes or waits."""
+        return *self.path.partition("?")[0].split("/", 4)[2:4], self.writes, self.wait, self.far
 
 
 @dataclass(slots=True)
@@ -73,7 +90,6 @@ class _Miss:
 
     error: HomeportError
     from_node: bool = False
-    may_be_applied: bool = False
     silent: bool = False
 
 
@@ -87,15 +103,43 @@ class Region:
         self.avoided = False
         self.next_probe = 0.0
         self._strikes = 0
+        self._silent_at = dict.fromkeys(urls, -math.inf)
+        self._unanswered_since = math.inf  # the start of the oldest request that its caller gave up on at this node
 
-    def leave(self, url: str, strikes: int) -> None:
-        """Move on from a node that has failed. Of many calls that failed there together, only the first counts."""
+    def leave(self, url: str, strikes: int, silent: bool = False) -> None:
+        """Move on from a node that has failed. Of many calls that failed there together, only the first counts.
+
+        A node that was lately silent comes last, and a refusal that earns no strike is no reason to go back to one.
+        """
+        now = time.monotonic()
+        if silent:
+            self._silent_at[url] = now
         if url != self.url:
             return
-        self.url = self.urls[(self.urls.index(url) + 1) % len(self.urls)]
+        at = self.urls.index(url)
+        others = [*self.urls[at + 1 :], *self.urls[:at]]
+        heard = [other for other in others if now > self._silent_at[other] + _SILENCE_REMEMBERED]
+        if choices := heard or (others if strikes else []):
+            self.url = choices[0]
+            self._unanswered_since = math.inf
         self._strikes += strikes
-        if self._strikes >= _STRIKES_TO_AVOID:
+        if strikes and self._strikes >= _STRIKES_TO_AVOID:
             self.avoid()
+
+    def hear(self, url: str) -> None:
+        """Note that a node has answered, if only to refuse."""
+        self._silent_at[url] = -math.inf
+        if url == self.url:
+            self._unanswered_since = math.inf
+
+    def abandon(self, url: str, due: float) -> None:
+        """Note that a caller gave up on an answer. Callers with less patience than the client also find a silence."""
+        if url != self.url:
+            return
+        self._unanswered_since = min(self._unanswered_since, due)
+        if time.monotonic() > self._unanswered_since + _READ_PATIENCE:
+            self._unanswered_since = math.inf
+            self.leave(url, _STRIKES_FOR_SILENCE, silent=True)
 
     def avoid(self) -> None:
         self.avoided = True
@@ -109,7 +153,10 @@ class Region:
 class Cluster:
     """What a client and all its sessions know of the nodes."""
 
-    def __init__(self, urls: Mapping[str, Sequence[str]], local: str, name: str | None, token: str) -> None:
+    def __init__(
+        self, transport: Transport, urls: Mapping[str, Sequence[str]], local: str, name: str | None, token: str
+    ) -> None:
+        self.transport = transport
         self.name = name
         self.authorization = f"Bearer {token}".encode()
         # Clients spread over the nodes, but the cluster's name is learnt from the first that is listed.
@@ -118,16 +165,28 @@ class Cluster:
             for region, listed in urls.items()
         }
         self.local = self.regions[local]
+        self.cut_off: set[tuple[object, ...]] = set()
+        """The kinds of request that were last refused for want of the other region."""
 
     def other(self, region: Region) -> Region | None:
         return next((r for r in self.regions.values() if r is not region), None)
 
+    def is_worse(self, region: Region) -> bool:
+        """Whether a region is avoided, and the other is not."""
+        return region.avoided and any(not other.avoided for other in self.regions.values())
+
     def call(self, request: Request, only_via: Region | None = None) -> Plan[Answer]:
-        """Return a node's last word, or raise why there is none."""
+        """Return a node's last word, or raise why there is none. However a write ends, its error has any doubt."""
         call = _Call(self, request, pinned=only_via is not None)
-        answer = yield from call.insist(only_via or (yield from self._first_choice(request.timeout)))
-        if answer.unconfirmed and not request.writes and only_via is None:
-            answer = yield from call.second_opinion(answer)
+        try:
+            answer = yield from call.insist(only_via or (yield from self._first_choice(request.timeout)))
+            if answer.unconfirmed and not request.writes and only_via is None:
+                answer = yield from call.second_opinion(answer)
+        except BaseException as error:
+            call.mark(error.cause if isinstance(error, Interrupted) else error)
+            raise
+        if answer.error:
+            call.mark(answer.error)
         return answer
 
     def _first_choice(self, timeout: float) -> Plan[Region]:
@@ -142,7 +201,8 @@ class Cluster:
         local.avoid()  # so that no other call waits for the same answer
         url = local.url
         patience = min(_PROBE_PATIENCE, timeout / 2)
-        reply = yield Send("GET", url + "/readyz", {}, None, patience, patience)
+        probe = Send("GET", url, "/readyz", {}, None, patience, time.monotonic() + patience)
+        reply = yield from self.transport.send(probe)
         if isinstance(reply, Reply) and reply.status == 200:
             local.trust()
             return local
@@ -162,6 +222,7 @@ class _Call:
         # A retry that the deadline cut short would only turn a plain refusal into an unknown outcome.
         self._last_retry = self._deadline - min(_LAST_CHANCE, request.timeout / 4)
         self._may_be_applied = False
+        self._far = request.far or (bool(cluster.cut_off) and request.kind in cluster.cut_off)
         self._misses = 0
         self._silences = 0
         self._cause: _Miss | None = None  # the miss that best says why the call has not succeeded
@@ -171,10 +232,14 @@ class _Call:
 
     def insist(self, region: Region) -> Plan[Answer]:
         while True:
-            url = region.url
-            outcome = yield from self._attempt(region, url)
+            outcome = yield from self._attempt_in_turn(region)
+            if outcome is None:
+                if time.monotonic() >= self._last_retry:
+                    crowded = UnavailableError("the client had so many calls under way that this one was never sent")
+                    raise self._cause.error if self._cause else crowded
+                region = self._cluster.other(region) or region
+                continue
             if isinstance(outcome, _Miss):
-                self._note(outcome, region, url)
                 region = self._next_region(outcome, region)
             elif self._may_appeal(outcome):
                 self._cause = self._cause or _Miss(outcome.error or UnavailableError("no answer"))
@@ -182,8 +247,8 @@ class _Call:
             else:
                 if not outcome.unconfirmed:
                     region.trust()
-                if outcome.error:
-                    self._mark(outcome.error)
+                if self._far:
+                    self._cluster.cut_off.discard(self._request.kind)
                 return outcome
             yield Pause(self._pause_or_give_up())
 
@@ -194,53 +259,91 @@ class _Call:
         for _ in range(_STRIKES_TO_AVOID):
             if other is None or time.monotonic() > self._last_retry:
                 break
-            url = other.url
-            outcome = yield from self._attempt(other, url)
+            outcome = yield from self._attempt_in_turn(other)
             if isinstance(outcome, _Miss):
-                self._note(outcome, other, url)
                 if outcome.from_node and outcome.error.code != "unavailable":
                     break
-            elif outcome.unconfirmed or _refuses_credential(outcome):
+            elif outcome is None or outcome.unconfirmed or _refuses_credential(outcome):
                 break
             else:
                 other.trust()
                 return outcome
         return doubtful
 
-    def _attempt(self, region: Region, url: str) -> Plan[Answer | _Miss]:
+    def mark(self, error: BaseException) -> None:
+        """Tell the caller of a write its key, and whether it may have been applied."""
+        key = self._request.headers.get("idempotency-key")
+        if key and (self._may_be_applied or isinstance(error, HomeportError)):
+            vars(error).update(outcome_unknown=self._may_be_applied, idempotency_key=key.decode())
+
+    def _attempt_in_turn(self, region: Region) -> Plan[Answer | _Miss | None]:
+        """Return None, with nothing sent, if the turn comes too late or the client has left the region meanwhile.
+
+        Each region has a lane for reads, one for writes, and one for the requests that a cut would hold.
+        """
+        cluster = self._cluster
+        if self._request.polls:
+            return (yield from self._attempt(region))
+        lane = cluster.transport.lane((region.name, "far" if self._far else self._request.writes))
+        place = lane.enter()
+        try:
+            if place is not None:
+                may_move = not self._pinned and not cluster.is_worse(region)
+                yield from completed(place, self._last_retry)
+                if time.monotonic() >= self._last_retry or (may_move and cluster.is_worse(region)):
+                    return None
+            return (yield from self._attempt(region))
+        finally:
+            lane.leave(place)
+
+    def _attempt(self, region: Region) -> Plan[Answer | _Miss]:
+        url = region.url
+        due = time.monotonic() + self._request.wait
+        try:
+            outcome = yield from self._ask(region, url)
+        except Interrupted:
+            region.abandon(url, due)
+            raise
+        if isinstance(outcome, _Miss):
+            self._note(outcome, region, url)
+        return outcome
+
+    def _ask(self, region: Region, url: str) -> Plan[Answer | _Miss]:
         cluster = self._cluster
         request = self._request
         if cluster.name is None:
-            greeting = yield self._send("GET", url + "/healthz", {}, None)
+            greeting = yield from cluster.transport.send(self._send("GET", url, "/healthz", {}, None))
             if isinstance(greeting, NoReply) or "homeport-cluster" not in greeting.headers:
-                miss = _unanswered(url, greeting)
-                miss.may_be_applied = False
-                return miss
+                return _unanswered(url, greeting)
             cluster.name = cluster.name or greeting.headers["homeport-cluster"]
         headers = {"authorization": cluster.authorization, "homeport-cluster": cluster.name.encode(), **request.headers}
-        reply = yield self._send(request.method, url + request.path, headers, request.body)
-        if isinstance(reply, NoReply) or reply.headers.get("homeport-cluster") != cluster.name:
-            return _unanswered(url, reply)
-        if reply.status < 300:
-            return Answer(reply, None, region)
-        error = from_problem(_json.decode(reply.body))
-        error.request_id = reply.headers.get("homeport-request-id")
-        unknown = error.problem.get("outcome") == "unknown"
-        if error.code in PASSING:
-            return _Miss(error, from_node=True, may_be_applied=unknown)
-        self._may_be_applied |= unknown
-        return Answer(reply, error, region)
+        send = self._send(request.method, url, request.path, headers, request.body)
+        refused = False  # Only a refusal shows that a request which was sent has had no effect.
+        try:
+            reply = yield from cluster.transport.send(send)
+            if isinstance(reply, NoReply) or reply.headers.get("homeport-cluster") != cluster.name:
+                refused = isinstance(reply, Reply) and 400 <= reply.status < 500 and not _is_passing(reply)
+                return _unanswered(url, reply)
+            region.hear(url)
+            if reply.status < 300:
+                return Answer(reply, None, region)
+            error = _refusal(reply)
+            if error is None:
+                return _unanswered(url, reply)
+            refused = error.problem.get("outcome") != "unknown"
+            return _Miss(error, from_node=True) if error.code in PASSING else Answer(reply, error, region)
+        finally:
+            self._may_be_applied |= request.writes and send.sent and not refused
 
-    def _send(self, method: str, url: str, headers: dict[str, bytes], body: bytes | None) -> Send:
+    def _send(self, method: str, url: str, path: str, headers: dict[str, bytes], body: bytes | None) -> Send:
         usual = _WRITE_PATIENCE if self._request.writes else _READ_PATIENCE
         patience = self._request.wait + usual * 2 ** min(self._silences // 2, 8)
-        left = max(self._deadline - time.monotonic(), _SHORTEST_ATTEMPT)
-        return Send(method, url, headers, body, min(patience, left), left)
+        deadline = max(self._deadline, time.monotonic() + _SHORTEST_ATTEMPT)
+        return Send(method, url, path, headers, body, patience, deadline)
 
     def _note(self, miss: _Miss, region: Region, url: str) -> None:
         self._misses += 1
         self._silences += miss.silent
-        self._may_be_applied |= miss.may_be_applied
         self._asked.add(region)
         if miss.from_node:
             self._answering.add(region)
@@ -248,22 +351,34 @@ class _Call:
             self._cause = miss
         if isinstance(miss.error, WrongClusterError):
             self._strangers.add(url)
-        if miss.error.code == "fenced":
+        code = miss.error.code
+        if code in _NEEDS_OTHER_REGION:
+            self._far = True
+            self._cluster.cut_off.add(self._request.kind)
+        if code == "fenced":
             region.avoid()
-        elif miss.error.code == "unavailable" or not miss.from_node:
-            region.leave(url, 2 if miss.silent else 1)
+        elif miss.silent:
+            region.leave(url, _STRIKES_FOR_SILENCE, silent=True)
+        elif code == "unavailable" or not miss.from_node:
+            region.leave(url, 1)
+        elif code in _THIS_NODE_ONLY:
+            region.leave(url, 0)
 
     def _next_region(self, miss: _Miss, region: Region) -> Region:
         other = self._cluster.other(region)
         if other is None or self._pinned or miss.error.code == "overloaded":
             return region
-        if other.avoided and not region.avoided and time.monotonic() < other.next_probe:
+        now = time.monotonic()
+        scouting = self._cluster.is_worse(other)
+        if scouting and now < other.next_probe:
             return region
         whole_region = miss.from_node and miss.error.code != "unavailable"
-        other_is_better = (region.avoided and not other.avoided) or (miss.silent and other in self._answering)
-        if whole_region or other_is_better or self._misses % _STRIKES_TO_AVOID == 0:
-            return other
-        return region
+        other_is_better = self._cluster.is_worse(region) or (miss.silent and other in self._answering)
+        if not (whole_region or other_is_better or self._misses % _STRIKES_TO_AVOID == 0):
+            return region
+        if scouting:
+            other.avoid()  # so that no other call waits for the same answer
+        return other
 
     def _may_appeal(self, answer: Answer) -> bool:
         """A credential made during a cut is known in one region only, so the far one's refusal proves little."""
@@ -283,34 +398,41 @@ class _Call:
             pause = _SHORTEST_PAUSE  # Its age says only how long some nodes kept it, and there are others.
         pause *= random.uniform(0.5, 1.5)
         last = self._last_retry
-        if self._request.writes and self._may_be_applied:
+        if self._may_be_applied:
             last = min(last, self._started + _KEY_PROTECTS)
         addresses = sum(len(region.urls) for region in self._cluster.regions.values())
         hopeless = len(self._strangers) == addresses or isinstance(error, TooLargeError)
         if hopeless or now + pause > last:
-            raise self._mark(error)
+            raise error
         return pause
-
-    def _mark(self, error: HomeportError) -> HomeportError:
-        error.outcome_unknown = self._request.writes and self._may_be_applied
-        if key := self._request.headers.get("idempotency-key"):
-            error.idempotency_key = key.decode()
-        return error
 
 
 def _refuses_credential(answer: Answer) -> bool:
     return answer.error is not None and answer.error.code == "unauthenticated"
 
 
+def _refusal(reply: Reply) -> HomeportError | None:
+    """Return a node's refusal, or None if a proxy has put something else in its place."""
+    try:
+        error = from_problem(_json.decode(reply.body))
+    except (HomeportError, KeyError, TypeError):
+        return None
+    error.request_id = reply.headers.get("homeport-request-id")
+    return error
+
+
+def _is_passing(reply: Reply) -> bool:
+    return reply.status >= 500 or reply.status in (408, 429)
+
+
 def _unanswered(url: str, reply: Reply | NoReply) -> _Miss:
     """Judge silence, or an answer that is not in the cluster's name, such as a proxy's."""
     if isinstance(reply, NoReply):
         kind = WrongClusterError if reply.untrusted else UnavailableError
-        return _Miss(kind(f"{url}: {reply.reason}"), may_be_applied=reply.sent, silent=reply.silent)
+        return _Miss(kind(f"{url}: {reply.reason}"), silent=reply.silent)
     said = f"{url} answers {reply.status} {reply.body[:300].decode(errors='replace').strip()}"
-    if reply.status >= 500 or reply.status in (408, 429):
-        return _Miss(UnavailableError(said), may_be_applied=True)
+    if _is_passing(reply):
+        return _Miss(UnavailableError(said))
     if reply.status in (413, 414, 431):
         return _Miss(TooLargeError(said))
-    error = WrongClusterError(f"{said}; it is no node of this cluster, or of a release before 0.4.0")
-    return _Miss(error, may_be_applied=reply.status < 400)
+    return _Miss(WrongClusterError(f"{said}; it is no node of this cluster, or of a release before 0.4.0"))

@@ -1,32 +1,35 @@
 """Carries plans out, in the caller's thread."""
 
-import ssl
-import time
-from collections.abc import Callable, Iterator
-from typing import Concatenate, ParamSpec, Self, TypeVar
+from collections.abc import Callable, Generator, Iterator
+from typing import Any, Concatenate, ParamSpec, Self, TypeVar
 
-import httpx
-
-from ._base import BaseClient, http_request, no_reply
+from ._base import BaseClient
 from ._calls import Calls
-from ._plan import Emit, NoReply, Pause, Plan, Reply, Send, Stream
+from ._plan import Emit, Plan, Stream, Wait, interrupt
 from ._signature import described
 
 P = ParamSpec("P")
 T = TypeVar("T")
 
 
+def _block(plan: Generator[Any, None, Any], wait: Wait) -> None:
+    try:
+        wait.block()
+    except BaseException as cause:
+        interrupt(plan, cause)
+        raise
+
+
 def _method(make: Callable[Concatenate[Calls, P], Plan[T]]) -> Callable[Concatenate["Client", P], T]:
     def method(client: "Client", /, *args: P.args, **kwargs: P.kwargs) -> T:
         plan = make(client._calls, *args, **kwargs)
-        outcome = None
         while True:
             try:
-                step = plan.send(outcome)
+                step = next(plan)
             except StopIteration as end:
                 result: T = end.value
                 return result
-            outcome = client._perform(step)
+            _block(plan, step)
 
     return described(method, make)
 
@@ -34,22 +37,17 @@ def _method(make: Callable[Concatenate[Calls, P], Plan[T]]) -> Callable[Concaten
 def _iterator(make: Callable[Concatenate[Calls, P], Stream[T]]) -> Callable[Concatenate["Client", P], Iterator[T]]:
     def iterator(client: "Client", /, *args: P.args, **kwargs: P.kwargs) -> Iterator[T]:
         plan = make(client._calls, *args, **kwargs)
-        outcome = None
-        while True:
-            try:
-                step = plan.send(outcome)
-            except StopIteration:
-                return
+        for step in plan:
             if isinstance(step, Emit):
                 yield from step.items
             else:
-                outcome = client._perform(step)
+                _block(plan, step)
 
     return described(iterator, make, Iterator)
 
 
 class Client(BaseClient):
-    """A client whose calls block. Make one for a process, and share it between threads."""
+    """A client whose calls block. Make one for a program. Threads may share it, and so may forked processes."""
 
     create_tenant = _method(Calls.create_tenant)
     tenant = _method(Calls.tenant)
@@ -76,25 +74,12 @@ class Client(BaseClient):
     changes = _iterator(Calls.changes)
 
     def close(self) -> None:
-        """Close the connections. On a session this does nothing."""
+        """Close the connections, and end any calls with ClosedError. On a session this does nothing."""
         if self._owns_connections:
-            self._http.close()
+            self._calls.cluster.transport.close()
 
     def __enter__(self) -> Self:
         return self
 
     def __exit__(self, *_: object) -> None:
         self.close()
-
-    def _connect(self, verify: ssl.SSLContext, limits: httpx.Limits) -> None:
-        self._http = httpx.Client(verify=verify, limits=limits, trust_env=False)
-
-    def _perform(self, step: Send | Pause) -> Reply | NoReply | None:
-        if isinstance(step, Pause):
-            time.sleep(step.seconds)
-            return None
-        try:
-            response = self._http.send(http_request(step))
-        except httpx.RequestError as error:
-            return no_reply(error)
-        return Reply(response.status_code, dict(response.headers.items()), response.content)

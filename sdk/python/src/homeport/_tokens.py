@@ -7,15 +7,22 @@ node's word: for a later one of the same epoch and span, or once a read has aske
 
 import base64
 import dataclasses
-import threading
 import time
 from typing import NamedTuple
 
-from . import _json
+from . import _json, _process
 from ._plan import Pause, Plan
 from ._request import header
 from ._routing import Answer, Cluster, Request
-from .errors import HomeportError, InvalidError, LostError, StrandedError, TenantNotFoundError, UnavailableError
+from .errors import (
+    ClosedError,
+    HomeportError,
+    InvalidError,
+    LostError,
+    StrandedError,
+    TenantNotFoundError,
+    UnavailableError,
+)
 
 _TOKEN_WAIT = 1.0  # seconds for which a node waits for a token's write
 _QUESTION_TIMEOUT = 4.0
@@ -42,25 +49,24 @@ class Tokens:
     """For each tenant, enough tokens to stand for all of a session's writes."""
 
     def __init__(self) -> None:
-        self._lock = threading.Lock()
         self._written: dict[str, tuple[Write, ...]] = {}
 
     def of(self, tenant: str) -> tuple[Write, ...]:
         return self._written.get(tenant, ())
 
     def remember(self, tenant: str, write: Write) -> None:
-        with self._lock:
+        with _process.current().lock:
             kept = self.of(tenant)
             if not any(w.stands_for(write) for w in kept):
                 self._written[tenant] = (*(w for w in kept if not write.stands_for(w)), write)
 
     def forget(self, tenant: str, write: Write) -> None:
-        with self._lock:
+        with _process.current().lock:
             self._written[tenant] = tuple(w for w in self.of(tenant) if w != write)
 
     def export(self) -> str:
         """The TypeScript client has the same format."""
-        with self._lock:
+        with _process.current().lock:
             rows = [[tenant, *write] for tenant, writes in self._written.items() for write in writes]
         return base64.urlsafe_b64encode(_json.encode(rows)).decode().rstrip("=")
 
@@ -135,6 +141,8 @@ def _ask_again(cluster: Cluster, first: Answer, request: Request, write: Write, 
         timeout = min(_QUESTION_TIMEOUT, deadline - time.monotonic())
         try:
             fate = yield from cluster.call(with_token(request, write.token, timeout), only_via=via)
+        except ClosedError:
+            raise
         except HomeportError:
             continue
         if _cut_off(fate) or _of_deleted_tenant(fate):

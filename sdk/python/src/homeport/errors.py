@@ -1,4 +1,4 @@
-"""What a call can raise: a class for each code of the API, and two for what the client finds itself."""
+"""What a call can raise: a class for each code of the API, and three for what the client finds itself."""
 
 from collections.abc import Mapping
 from typing import Any
@@ -177,3 +177,9 @@ class WrongClusterError(HomeportError):
     """No address that the client has is a node of its cluster."""
 
     code = "wrong_cluster"
+
+
+class ClosedError(HomeportError):
+    """The client was closed before the call had ended."""
+
+    code = "closed"
