@@ -30,7 +30,7 @@ func TestAnyDocumentIsReadFollowedAndSavedAgain(t *testing.T) {
 		for _, a := range east {
 			for _, way := range []string{"get", "list", "feed"} {
 				copied := c.Do("east-0", "GET", "/v1/tenants/"+a.name+"/records/by-"+way+"?latest=true", "")
-				if got := strings.TrimSpace(string(copied.Body)); got != document {
+				if got := strings.TrimSpace(copied.Body); got != document {
 					t.Errorf("%s copies %s by its %s as %.100s", a.name, key, way, got)
 				}
 			}

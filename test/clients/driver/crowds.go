@@ -78,7 +78,10 @@ func (d *driver) linger(o order) {
 	quiet := "quiet"
 	for range o.count() {
 		go func() {
-			for range d.Follow(ctx, &pb.ChangesRequest{Tenant: &quiet}) { //nolint:revive // Its pages are empty.
+			for _, err := range d.Follow(ctx, &pb.ChangesRequest{Tenant: &quiet}) {
+				if err != nil {
+					return
+				}
 			}
 		}()
 	}
