@@ -829,13 +829,18 @@ what that cost, which test shows it and who found it.
 - [2202. An item is refused for a number that is its own](bugs/2202-an-item-is-refused-for-its-number.md)
 - [2203. Both regions wait after an upgrade amid faults](bugs/2203-both-regions-wait-after-an-upgrade.md)
 - [2301. Gates asked for the newest level](bugs/2301-gates-asked-for-the-newest-level.md)
+- [2302. Expiry deleted a record whose time was put off](bugs/2302-expiry-deleted-a-record-whose-time-was-put-off.md)
+- [2303. A rejoin revived an expiring index](bugs/2303-a-rejoin-revived-an-expiring-index.md)
 - [2309. A record's deletion was redirected to its tenant](bugs/2309-a-records-deletion-was-redirected-to-its-tenant.md)
 - [2310. A word left out a running node](bugs/2310-a-word-left-out-a-running-node.md)
 - [2311. A tenant's token could end its numbers](bugs/2311-a-tenants-token-could-end-its-numbers.md)
+- [2314. A takeover misled a snapshot's reader, and a feed that began in a cut](bugs/2314-a-takeover-misled-snapshots-and-from-now.md)
 - [2340. A rejoin of many shards stopped for good](bugs/2340-a-rejoin-of-many-shards-stopped-for-good.md)
 - [2342. One damaged byte at the witness fenced both regions](bugs/2342-one-damaged-byte-at-the-witness-fenced-both-regions.md)
 - [2345. Compressed calls escaped the memory budget](bugs/2345-compressed-calls-escaped-the-memory-budget.md)
+- [2346. Repeated names stalled an indexed shard](bugs/2346-repeated-names-stalled-an-indexed-shard.md)
 - [2350. `verify` gave up on a busy cluster](bugs/2350-verify-gave-up-on-a-busy-cluster.md)
+- [2358. One caller's request ended another's](bugs/2358-one-callers-request-ended-anothers.md)
 - [2359. A flood had a gateway refuse its neighbour](bugs/2359-a-flood-had-a-gateway-refuse-its-neighbour.md)
 
 ## Old words and new

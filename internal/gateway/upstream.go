@@ -75,14 +75,19 @@ func (u *upstream) Forward(
 				response := u.responseOf(result)
 				response.Id = id
 				u.bulk.end(flow, response)
-				// A token that was made in a cut is known in one region only, so the other's word ends no other call.
-				if result.Err.GetCode() == pb.Code_CODE_UNAUTHENTICATED && onlyIn != u.region.Other() {
+				if u.disownsToken(result.Err, onlyIn) {
 					u.forget(from)
 				}
 				reply(response)
 			},
 		})
 	}
+}
+
+// disownsToken reports whether the refusal of one call holds for all that have its token. A token that was made in a cut
+// is known in one region only, so the other's answer to a call that was pinned there says nothing of the rest.
+func (u *upstream) disownsToken(refusal *pb.Error, onlyIn pb.Region) bool {
+	return refusal.GetCode() == pb.Code_CODE_UNAUTHENTICATED && onlyIn != u.region.Other()
 }
 
 // expiryOf returns the instant from which the caller wants no attempt at a change to start, or zero.

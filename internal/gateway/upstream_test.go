@@ -28,3 +28,12 @@ func TestAPageThatIsOnItsWayIsNotGivenUpWhenRetriesEnd(t *testing.T) {
 		t.Errorf("attempts at a page may start until %v", expiry)
 	}
 }
+
+func TestOnlyTheCallThatIsPinnedMeetsTheOtherRegionsRefusalOfAToken(t *testing.T) {
+	u := &upstream{region: pb.East}
+	for onlyIn, want := range map[pb.Region]bool{0: true, pb.East: true, pb.West: false} {
+		if got := u.disownsToken(errUnknownToken, onlyIn); got != want {
+			t.Errorf("after a call that was pinned to %v, that the token is forgotten is %v", onlyIn, got)
+		}
+	}
+}

@@ -94,19 +94,16 @@ func (c *consumer) checkResetIsDue(call *Call, item *pb.Change) {
 	}
 }
 
-// unnoticedSkew is how far the calendars of two nodes may differ, and a cursor still carry its times from one to the other.
-const unnoticedSkew = time.Second
-
 // checkPage takes one whose items have been applied.
 func (c *consumer) checkPage(call *Call) {
 	page := call.Response.GetChanges()
 	if len(page.Damaged) > 0 {
 		c.whole = nil
 	}
-	if page.Behind || !pb.LagKnown(page.LagSeconds) {
+	if !pb.LagKnown(page.LagSeconds) {
 		return
 	}
-	c.checkLag(call, call.Start-time.Duration(page.LagSeconds*float64(time.Second))-unnoticedSkew)
+	c.checkLag(call, call.Start-time.Duration(page.LagSeconds*float64(time.Second)))
 	if page.CaughtUp {
 		c.whole, c.wholeAt = map[string]uint64{}, call
 		for name, t := range c.replica {

@@ -27,6 +27,10 @@ var unlistedMutants = []mutant{
 		[]edit{{"raft/replica/peers/peer.go", "return p.heard || p.set.now() < p.runsUntil", "return p.Up()"}},
 		catcher{"test/stories/olddisks", "TestNoWordLeavesOutANodeThatRuns"},
 	},
+	oneEdit("unlisted: date a page without the shards that it had no room for", "frontdoor/feed/page.go",
+		"p.dateTheRest(p.send)", "p.send()", catcher{"test/stories/feed", "TestAFullPageKnowsItsLagWhateverTheCalendarsSay"}),
+	oneEdit("unlisted: let one tenant's snapshots take all the room", "shard/reads/snapshot_moments.go",
+		"return own == 0 ||", "return own >= 0 ||", catcher{"test/stories/ordering", "TestOneTenantsSnapshotsEndNoneOfAnothers"}),
 }
 
 func init() { mutants = append(mutants, unlistedMutants...) }

@@ -11,18 +11,6 @@ import (
 
 func judgeSeed(t *testing.T, seed uint64) { judge(t, seed, Run(seed, slog.DiscardHandler)) }
 
-func TestAPageIsTrueToItsLagAmidMoves(t *testing.T) {
-	t.Parallel()
-	knownissue.Expect(t, 2200, "a page understates its lag")
-	judgeSeed(t, 92017401313)
-}
-
-func TestAPageIsTrueToItsLagWithAWrongCalendar(t *testing.T) {
-	t.Parallel()
-	knownissue.Expect(t, 2200, "a page understates its lag")
-	judgeSeed(t, 152608400729)
-}
-
 func TestBothRegionsGiveAnItemOneConflict(t *testing.T) {
 	t.Parallel()
 	knownissue.Expect(t, 2201, "the ledgers differ")

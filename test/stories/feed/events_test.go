@@ -80,7 +80,14 @@ func TestFromNowOutlivesTheStrandingOfWhereItBegan(t *testing.T) {
 	c.Kill(East)
 	c.AwaitOwner("acme", West)
 	c.Must(West, Put("acme", "a", "2", ""))
-	k.gets(West, "reset acme 1, 1 records")
+	k.q.FailOnGap = true
+	getsTheLaterWrite := func(region pb.Region) {
+		Equal(c, "what "+region.Name()+" gives", outline(c.Must(region, changes(k.q)).GetChanges().Items), "acme 1")
+	}
+	getsTheLaterWrite(West)
+	c.BringBack(East)
+	getsTheLaterWrite(West)
+	getsTheLaterWrite(East)
 }
 
 func TestLagGrowsInACutThoughThePageIsCaughtUp(t *testing.T) {
@@ -141,6 +148,26 @@ func TestLagCountsAConsumersOwnBacklog(t *testing.T) {
 		}
 	}
 	k.lagIs(East, 0, 2*time.Second)
+}
+
+// A page is full before it has asked every shard, and its cursor comes from another node.
+func TestAFullPageKnowsItsLagWhateverTheCalendarsSay(t *testing.T) {
+	c := NewCluster(t)
+	c.Create("acme", East)
+	k := followAll(c)
+	for range 3 {
+		k.lagIs(East, 0, 2*time.Second)
+	}
+	for range 20 {
+		c.Must(East, Put("acme", "a", "1", ""))
+	}
+	c.Run(time.Minute)
+	k.q.Limit = 1
+	for range 19 {
+		if lag := k.page(East).LagSeconds; lag < 60 || lag > 90 {
+			c.Fatalf("a minute behind, the lag is %v s", lag)
+		}
+	}
 }
 
 func TestAConsumerThatFallsBehindGetsResetsOnlyForTenantsThatChanged(t *testing.T) {

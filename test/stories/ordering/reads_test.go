@@ -129,3 +129,56 @@ func TestASnapshotThatWasReadToItsEndMakesRoomForTheNext(t *testing.T) {
 	}
 	Equal(c, "the record", string(read(pageAfter(unfinished)).GetList().Items[0].Value), "first")
 }
+
+func TestALaterPageIsNotToldOfAnothersStrandedWrite(t *testing.T) {
+	c := shop(t)
+	c.Must(East, Put("acme", "a", "1", ""))
+	c.Converge()
+	c.Cut()
+	c.Must(East, Put("acme", "b", "1", ""))
+	page := c.DoAt(c.Leader(East, 0), firstPage())
+	c.Kill(East)
+	c.AwaitOwner("acme", West)
+	c.Expect(pb.Code_CODE_TRIMMED, West, pageAfter(page))
+	c.BringBack(East)
+	c.Expect(pb.Code_CODE_TRIMMED, East, pageAfter(page))
+}
+
+func TestATenantsFifthSnapshotReplacesItsIdlest(t *testing.T) {
+	c := shop(t)
+	asShop := c.TokenOf(East, "shop", "acme")
+	leader, _ := c.LeaderOf(East, "acme")
+	c.Must(East, Put("acme", "a", "1", ""))
+	var pages []*pb.Response
+	for i := range 5 {
+		c.Must(East, Put("acme", "b", fmt.Sprint(i), ""))
+		pages = append(pages, c.DoAt(leader, asShop(firstPage())))
+		Equal(c, "the first page's error", pages[i].GetError(), nil)
+	}
+	Equal(c, "the oldest", c.DoAt(leader, asShop(pageAfter(pages[0]))).GetError().GetCode(), pb.Code_CODE_TRIMMED)
+	Equal(c, "the next oldest", c.DoAt(leader, asShop(pageAfter(pages[1]))).GetError(), nil)
+}
+
+func TestOneTenantsSnapshotsEndNoneOfAnothers(t *testing.T) {
+	c := shop(t)
+	c.Create("busy", East)
+	leader, _ := c.LeaderOf(East, "acme")
+	for _, tenant := range []string{"acme", "busy"} {
+		c.Must(East, Put(tenant, "a", "1", ""))
+		c.Must(East, Put(tenant, "b", "1", ""))
+	}
+	page := c.DoAt(leader, firstPage())
+	c.Must(East, Put("acme", "b", "2", ""))
+	c.Run(5 * time.Second)
+	ofBusy, refused := firstPage(), false
+	ofBusy.GetList().Tenant = "busy"
+	for i := 0; !refused; i++ {
+		if i == 10_000 {
+			t.Fatal("the busy tenant never ran out of room")
+		}
+		c.DoAt(leader, Put("busy", "z", Noise(i, 100_000), ""))
+		refused = c.DoAt(leader, ofBusy).GetError() != nil
+	}
+	Equal(c, "the later page's error", c.DoAt(leader, pageAfter(page)).GetError(), nil)
+	Equal(c, "a new snapshot's error", c.DoAt(leader, firstPage()).GetError(), nil)
+}

@@ -4,7 +4,6 @@ import (
 	"encoding/base64"
 	"encoding/binary"
 	"fmt"
-	"math"
 
 	"github.com/zeebo/xxh3"
 	"google.golang.org/protobuf/encoding/protowire"
@@ -27,20 +26,13 @@ type feedCursor struct {
 	turn int
 	// drained says that the last page had some items, and left none.
 	drained bool
-	// through has a time for each place, in Unix milliseconds, by which the consumer has had all that its shard had
-	// acknowledged. It is zero until that is known of any time (lag.go).
-	through []int64
-	// dated is when the cursor was given, by the same calendar as those times.
-	dated int64
 }
 
 const (
-	// The releases before 0.4.0 read only the first version, which has no times and no place that is intact.
+	// The releases before 0.4.0 read only the first version, which has no place that is intact.
 	firstCursorVersion  = 1
 	cursorVersion       = 2
 	cursorChecksumBytes = 4
-	// A cursor has its earliest time in these units, and a byte for each place: how many later its own is, at least.
-	throughUnitMs = 100
 )
 
 var cursorSpelling = base64.RawURLEncoding.Strict()
@@ -81,7 +73,6 @@ func openCursor(q *pb.ChangesRequest, shards int) (*feedCursor, *pb.Error) {
 	for range count {
 		c.places = append(c.places, begin())
 	}
-	c.through = make([]int64, count)
 	return c, nil
 }
 
@@ -109,20 +100,12 @@ func (c *feedCursor) spareBytes() int {
 	return room - max(shown-feedWalks, 0)*shownBytes
 }
 
-// spell does without the times if they would not fit. Each shard gives its time again when it is next asked.
 func (c *feedCursor) spell(q *pb.ChangesRequest, version byte) string {
-	if text := c.spellWith(q, version, c.through); len(text) <= limits.FeedCursorBytes {
-		return text
-	}
-	return c.spellWith(q, version, nil)
-}
-
-func (c *feedCursor) spellWith(q *pb.ChangesRequest, version byte, through []int64) string {
 	b := []byte{version}
 	b = protowire.AppendVarint(b, uint64(c.shards))
 	b = protowire.AppendVarint(b, uint64(c.turn)<<1|protowire.EncodeBool(c.drained))
 	if version > firstCursorVersion {
-		b = appendTimes(protowire.AppendVarint(b, uint64(c.dated/throughUnitMs)), through)
+		b = append(b, noTimes...)
 	}
 	for _, p := range c.places {
 		b = appendPlace(b, p)
@@ -130,32 +113,13 @@ func (c *feedCursor) spellWith(q *pb.ChangesRequest, version byte, through []int
 	return cursorSpelling.EncodeToString(binary.BigEndian.AppendUint32(b, cursorChecksum(q, b)))
 }
 
-func appendTimes(b []byte, through []int64) []byte {
-	var earliest int64
-	for _, ms := range through {
-		if units := ms / throughUnitMs; units > 0 && (earliest == 0 || units < earliest) {
-			earliest = units
-		}
-	}
-	later := make([]byte, len(through)) // Zero stands for no time.
-	for i, ms := range through {
-		if units := ms / throughUnitMs; units > 0 {
-			later[i] = byte(min(units-earliest+1, math.MaxUint8))
-		}
-	}
-	return protowire.AppendBytes(protowire.AppendVarint(b, uint64(earliest)), later)
-}
+// noTimes stands where release 0.4.0 has two numbers and some bytes, which date the places by its node's calendar.
+const noTimes = "\x00\x00\x00"
 
-func (in *cursorReader) times() (through []int64) {
-	earliest := int64(in.number())
-	for _, later := range consume(in, protowire.ConsumeBytes) {
-		var ms int64
-		if later > 0 {
-			ms = (earliest + int64(later) - 1) * throughUnitMs
-		}
-		through = append(through, ms)
-	}
-	return through
+func (in *cursorReader) skipTimes() {
+	in.number()
+	in.number()
+	in.text()
 }
 
 // The bits of a place's first number, which is zero until it has begun. One that is intact lacks the first bit, which
@@ -225,16 +189,12 @@ func parseCursor(q *pb.ChangesRequest) (_ *feedCursor, ok bool) {
 	turn := in.number()
 	c.turn, c.drained = int(turn>>1), turn&1 == 1
 	if version > firstCursorVersion {
-		c.dated = int64(in.number()) * throughUnitMs
-		c.through = in.times()
+		in.skipTimes()
 	}
 	for len(in.rest) > 0 {
 		c.places = append(c.places, in.place())
 	}
-	if c.through == nil {
-		c.through = make([]int64, len(c.places))
-	}
-	return c, !in.damaged && c.turn < len(c.places) && len(c.through) == len(c.places)
+	return c, !in.damaged && c.turn < len(c.places)
 }
 
 // cursorReader has nothing left once it has met damage.

@@ -1,13 +1,14 @@
 package feed
 
 import (
+	"encoding/binary"
 	"fmt"
 	"math"
-	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 
 	"tidewell.dev/homeport/internal/limits"
@@ -22,7 +23,6 @@ func longCursor(shards int) (*feedCursor, *pb.ChangesRequest) {
 	for i, p := range c.places {
 		p.At, p.Check = far, math.MaxUint32-uint32(i)
 		p.Stale, p.Undone, p.Intact = true, true, i%2 == 0
-		c.through[i] = 1_800_000_000_000 + int64(i%200)*throughUnitMs
 		p.ReliesOn = &pb.LogOffsets{East: far.East + 100_000, West: far.West + 1}
 		if i < feedWalks {
 			p.Walk = &pb.FeedWalk{Since: far, Tenant: name, Key: name, Moment: name[:140], Seq: far.East, GaveReset: true}
@@ -50,9 +50,6 @@ func wantBackWhole(t *testing.T, c *feedCursor, q *pb.ChangesRequest) {
 	back, refusal := openCursor(q, c.shards)
 	if len(q.Cursor) > limits.FeedCursorBytes || refusal != nil {
 		t.Fatalf("a cursor of %d bytes: %v", len(q.Cursor), refusal)
-	}
-	if c.shards == 48 && c.roomToSkip() > 0 && !slices.Equal(back.through, c.through) {
-		t.Fatalf("%v came back as %v", c.through, back.through)
 	}
 	for i, p := range back.places {
 		if !proto.Equal(p, c.places[i]) {
@@ -113,5 +110,17 @@ func TestALagIsNeverUnderstatedAndSeldomMuchOverstated(t *testing.T) {
 		if lag, least := time.Duration(part.GetLagMs())*time.Millisecond, time.Duration(behind)*step; lag < least || lag > least*3/2 {
 			t.Errorf("a lag of %v is given as %v", least, lag)
 		}
+	}
+}
+
+func TestACursorWithTheTimesOfTheFourthReleaseIsRead(t *testing.T) {
+	q := &pb.ChangesRequest{}
+	place := &pb.FeedPlace{At: &pb.LogOffsets{East: 7, West: 9}, Check: 5}
+	b := protowire.AppendVarint([]byte{cursorVersion, 1, 0}, 18_000_000_005)
+	b = protowire.AppendBytes(protowire.AppendVarint(b, 18_000_000_000), []byte{1})
+	b = appendPlace(b, place)
+	q.Cursor = cursorSpelling.EncodeToString(binary.BigEndian.AppendUint32(b, cursorChecksum(q, b)))
+	if c, refusal := openCursor(q, 1); refusal != nil || !proto.Equal(c.places[0], place) {
+		t.Errorf("got %+v, %v", c, refusal)
 	}
 }

@@ -78,11 +78,11 @@ func (f *Feed) Changes(actor string, request *pb.Request, reply func(*pb.Respons
 		reply(refusal.Response())
 		return
 	}
-	cursor.doubtTimes(f.m.Wall().UnixMilli())
 	p := &feedPage{
 		Feed: f, actor: actor, scope: request.Scope, q: q, reply: reply, cursor: cursor, began: f.m.Now(),
 		account: quota.AccountFor(actor, request), room: feedRoom{limits.Page(q.Limit), feedPageBytes},
 		starting: q.FromNow && q.Cursor == "", upgraded: f.router.Level() >= release.Rolling,
+		through: map[int]machine.Instant{},
 	}
 	if cursor.drained {
 		f.m.After(feedGap, p.awaitRound)

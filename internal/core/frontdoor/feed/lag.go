@@ -2,6 +2,7 @@ package feed
 
 import (
 	"slices"
+	"sync"
 	"time"
 
 	"tidewell.dev/homeport/internal/machine"
@@ -10,8 +11,8 @@ import (
 
 // A page's lag rests on no entry's date, since that is of another machine's calendar. Each time that a replica is read,
 // it knows an instant by which nothing was acknowledged beyond its logs' ends. It keeps some of these sightings. A place
-// that has passed a sighting's ends has all that was acknowledged by its instant. The cursor carries the result for
-// the shards that the next page does not ask.
+// that has passed a sighting's ends has all that was acknowledged by its instant. A cursor carries no such time, since
+// no two nodes share a clock. So each page asks every shard, even those that it has no room for.
 
 // sightingsKept of a shard are enough to overstate no lag by more than about a third, up to a day's.
 const sightingsKept = 64
@@ -72,22 +73,52 @@ func (s *Sightings) add(shard uint32, next sighting, now machine.Instant) {
 	s.of[shard] = kept
 }
 
-// skewToleranceMs is how far a cursor's date may lie ahead of the calendar of the node that reads it.
-const skewToleranceMs = 500
-
-// doubtTimes forgets a cursor's times if they are plainly of a calendar that is ahead of this one, which would
-// understate the lag. Each shard gives its time again when it is next asked.
-func (c *feedCursor) doubtTimes(nowMs int64) {
-	if c.dated > nowMs+skewToleranceMs {
-		clear(c.through)
+// noteLag keeps what a shard's answer says of the consumer's place. Its lag is as of no earlier than the question.
+func (p *feedPage) noteLag(place int, askedAt machine.Instant, response *pb.Response) {
+	if part := response.GetShardChanges(); part != nil && part.LagMs != nil && !response.Unconfirmed {
+		p.through[place] = askedAt.Add(-time.Duration(*part.LagMs) * time.Millisecond)
+	} else {
+		delete(p.through, place)
 	}
 }
 
-// lagSeconds returns that of a consumer who has had each shard's writes through these times.
-func lagSeconds(through []int64, nowMs int64) float64 {
-	earliest := slices.Min(through)
-	if earliest == 0 {
+// dateTheRest asks the shards whose turn has not come for their lag alone. It calls done once they have answered, or
+// the page may be held no longer.
+func (p *feedPage) dateTheRest(done func()) {
+	var undated []int
+	for _, turn := range p.queue {
+		if _, dated := p.through[turn.place]; !dated {
+			undated = append(undated, turn.place)
+		}
+	}
+	left, patience := len(undated), feedPatience-p.m.Now().Sub(p.roundBegan)
+	mayBeKnown := len(p.through)+left == len(p.cursor.places) && !slices.ContainsFunc(p.cursor.places, resets)
+	if left == 0 || !mayBeKnown || patience <= 0 || p.spareBytes < 0 {
+		done()
+		return
+	}
+	done = sync.OnceFunc(done)
+	p.m.After(patience, done)
+	for _, place := range undated {
+		q, askedAt := p.question(place, feedRoom{items: 1}), p.m.Now() // No item fits in no bytes.
+		p.AskHere(p.actor, p.requestOf(q), func(response *pb.Response) {
+			p.noteLag(place, askedAt, response)
+			if left--; left == 0 {
+				done()
+			}
+		})
+	}
+}
+
+// lagSeconds is that of the shard which the consumer is furthest behind in.
+func (p *feedPage) lagSeconds() float64 {
+	if len(p.through) < len(p.cursor.places) {
 		return pb.UnknownLag.Seconds()
 	}
-	return float64(max(nowMs-earliest, 0)) / 1000
+	now := p.m.Now()
+	earliest := now
+	for _, through := range p.through {
+		earliest = min(earliest, through)
+	}
+	return float64(now.Sub(earliest).Milliseconds()+1) / 1000
 }

@@ -53,6 +53,9 @@ type feedPage struct {
 	undone      bool
 	// moved says that some place has changed, which a refusal would forget.
 	moved bool
+	// through has, for each place where that is known, an instant by which the consumer has had all that its shard had
+	// acknowledged (lag.go).
+	through map[int]machine.Instant
 
 	feedRound
 }
@@ -168,17 +171,11 @@ func (p *feedPage) askNext() {
 	}
 	p.room = feedRoom{p.room.items - share.items, p.room.bytes - share.bytes}
 	p.asking++
-	q := &pb.ShardChangesRequest{
-		Shard: uint32(p.cursor.first + turn.place), Place: p.cursor.places[turn.place],
-		Tenant: p.q.GetTenant(), Partition: p.q.Partition, Partitions: p.q.Partitions,
-		Items: uint32(share.items), Bytes: uint32(share.bytes),
-		First: p.alone && len(p.items) == 0, MayWalk: p.mayWalk(p.cursor.places[turn.place]),
-		Impatient: p.wait() < feedGap && len(p.items) == 0,
-		Deposed:   p.lease.Standing().Deposed,
-		MaySkip:   p.cursor.roomToSkip() >= p.asking,
-		FromNow:   p.starting, FailOnGap: p.q.FailOnGap, ForArchive: p.q.ForArchive,
-	}
-	askedAt := p.m.Wall().UnixMilli()
+	q, askedAt := p.question(turn.place, share), p.m.Now()
+	q.First, q.MayWalk = p.alone && len(p.items) == 0, p.mayWalk(q.Place)
+	q.Impatient = p.wait() < feedGap && len(p.items) == 0
+	q.MaySkip = p.cursor.roomToSkip() >= p.asking
+	q.FromNow, q.FailOnGap = p.starting, p.q.FailOnGap
 	// A refusal may come at once, and must not end the round under its caller.
 	answered := func(response *pb.Response) { p.m.Post(func() { p.take(q, askedAt, response) }) }
 	if q.Place.AwaitsWalk() && !q.MayWalk && !p.starting {
@@ -187,10 +184,24 @@ func (p *feedPage) askNext() {
 		}}})
 		return
 	}
-	p.ask(p.actor, &pb.Request{Scope: p.scope, Body: &pb.Request_ShardChanges{ShardChanges: q}}, answered)
+	p.ask(p.actor, p.requestOf(q), answered)
 }
 
-func (p *feedPage) take(q *pb.ShardChangesRequest, askedAtMs int64, response *pb.Response) {
+// question asks what follows a place in the logs, and begins no walk.
+func (p *feedPage) question(place int, room feedRoom) *pb.ShardChangesRequest {
+	return &pb.ShardChangesRequest{
+		Shard: uint32(p.cursor.first + place), Place: p.cursor.places[place],
+		Tenant: p.q.GetTenant(), Partition: p.q.Partition, Partitions: p.q.Partitions,
+		Items: uint32(room.items), Bytes: uint32(room.bytes),
+		Deposed: p.lease.Standing().Deposed, ForArchive: p.q.ForArchive,
+	}
+}
+
+func (p *feedPage) requestOf(q *pb.ShardChangesRequest) *pb.Request {
+	return &pb.Request{Scope: p.scope, Body: &pb.Request_ShardChanges{ShardChanges: q}}
+}
+
+func (p *feedPage) take(q *pb.ShardChangesRequest, askedAt machine.Instant, response *pb.Response) {
 	defer p.proceed()
 	place, part := int(q.Shard)-p.cursor.first, response.GetShardChanges()
 	p.asking--
@@ -209,9 +220,7 @@ func (p *feedPage) take(q *pb.ShardChangesRequest, askedAtMs int64, response *pb
 	p.spareBytes -= int(part.Bytes)
 	p.cursor.places[place] = part.Place
 	part.Place.Intact = part.Place.Intact && p.upgraded
-	if part.LagMs != nil && !response.Unconfirmed {
-		p.cursor.through[place] = askedAtMs - int64(*part.LagMs)
-	}
+	p.noteLag(place, askedAt, response)
 	p.moved = p.moved || !bytes.Equal(appendPlace(nil, q.Place), appendPlace(nil, part.Place))
 	p.undone = p.undone || part.Undone
 	p.unconfirmed = p.unconfirmed || response.Unconfirmed
@@ -232,7 +241,7 @@ func (p *feedPage) keepMoments() {
 		if w := p.cursor.places[turn.place].Walk; w.GetMoment() != "" {
 			place := &pb.FeedPlace{Walk: &pb.FeedWalk{Tenant: w.Tenant, Moment: w.Moment}}
 			q := &pb.ShardChangesRequest{Shard: uint32(p.cursor.first + turn.place), Tenant: p.q.GetTenant(), Place: place, Items: 1}
-			p.ask(p.actor, &pb.Request{Scope: p.scope, Body: &pb.Request_ShardChanges{ShardChanges: q}}, func(*pb.Response) {})
+			p.ask(p.actor, p.requestOf(q), func(*pb.Response) {})
 		}
 	}
 }
@@ -281,7 +290,9 @@ func (p *feedPage) endStart() {
 	}
 }
 
-func (p *feedPage) respond() {
+func (p *feedPage) respond() { p.dateTheRest(p.send) }
+
+func (p *feedPage) send() {
 	p.spareBytes += p.bytes
 	if len(p.queue) > 0 {
 		p.cursor.turn = p.queue[0].place
@@ -289,8 +300,7 @@ func (p *feedPage) respond() {
 	behind := len(p.queue) > 0 || p.refusal != nil || slices.ContainsFunc(p.cursor.places, resets)
 	p.cursor.drained = !behind && len(p.items) > 0
 	page := &pb.ChangesResponse{Items: p.items, Behind: behind, Undone: p.undone, UnixMs: p.m.Wall().UnixMilli()}
-	p.cursor.dated = page.UnixMs
-	page.LagSeconds = lagSeconds(p.cursor.through, page.UnixMs)
+	page.LagSeconds = p.lagSeconds()
 	if p.upgraded {
 		page.Next = p.cursor.spell(p.q, cursorVersion)
 	} else {

@@ -54,6 +54,7 @@ func (r *Reading) readChanges(q *pb.ShardChangesRequest, scope *pb.TenantScope) 
 		r.shard.Moments.keep(f.walksMoment())
 	}
 	f.place.Backlog = false
+	f.leaveStrandedEntries()
 	switch fate := f.fateOfPlace(); {
 	case fate == ownership.NotYet:
 		f.stop(pb.FeedStop_FEED_STOP_BEHIND)
@@ -124,6 +125,27 @@ func (f *feeding) beginAtEnds() {
 	f.settle()
 	if f.place.Shown != nil {
 		f.stop(pb.FeedStop_FEED_STOP_CROSSING)
+	}
+}
+
+// leaveStrandedEntries takes a place back to the fork offset, if a takeover has cut off only entries that the consumer was
+// given nothing of, as when it began with from=now in a cut. It then needs no resets.
+func (f *feeding) leaveStrandedEntries() {
+	p := f.place
+	if p.Shown == nil || p.AwaitsWalk() || p.Walk != nil || p.Undone || p.ReliesOn != nil || len(p.Skipped) > 0 {
+		return
+	}
+	inForce := &pb.LogOffsets{}
+	for _, origin := range bothLogs {
+		log, offset := f.View.Log(origin), p.At.Of(origin)
+		if offset > log.End && (origin == f.View.Region || !f.View.ForkOpen()) {
+			return // Those entries may yet come.
+		}
+		inForce.Raise(origin, lastInForce(log, min(offset, log.End)))
+	}
+	// Equal checks show that the entries are of the same incarnations, and so came before the place.
+	if inForce.Covers(p.Shown) && f.checkOf(inForce.Of) == p.Check {
+		p.At = inForce
 	}
 }
 

@@ -76,7 +76,9 @@ func (r *Reading) listSnapshot(q *pb.ListRequest, scope *pb.TenantScope) *pb.Res
 func (r *Reading) atMoment(q snapshotAsked, read pageAt) *pb.Error {
 	token := pb.ParseMoment(q.moment).Token
 	_, reached, e := r.Admit(q.tenant, cmp.Or(token, q.after))
-	switch {
+	switch code := e.GetCode(); {
+	case token != "" && (code == pb.Code_CODE_STRANDED || code == pb.Code_CODE_LOST):
+		return momentGone() // The caller did not give that token, and may not have made its write.
 	case e != nil:
 		return e
 	case token == "":
@@ -106,7 +108,7 @@ func (r *Reading) atMoment(q snapshotAsked, read pageAt) *pb.Error {
 
 func momentGone() *pb.Error {
 	return pb.Errorf(pb.Code_CODE_TRIMMED,
-		"the tenant has been written since that moment, which is no longer held here; begin again without it")
+		"the tenant has been written or taken over since that moment, which is no longer held here; begin again without it")
 }
 
 // momentOf gives each index moments of its own, since one may become ready with no write.

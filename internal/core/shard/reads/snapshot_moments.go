@@ -132,10 +132,13 @@ func (ms *Moments) hold(h *moment) bool {
 	now := ms.m.Now()
 	rests := func(other *moment) bool { return other.isFinished() || now.Sub(other.readAt) >= momentRest }
 	if idlest := ms.mustReplace(h); idlest != nil {
-		if !rests(idlest) {
-			return false
-		}
 		ms.drop(func(other *moment) bool { return other == idlest })
+	}
+	if !ms.isWithinShare(h) {
+		ms.drop(func(other *moment) bool { return other.isFinished() || rests(other) && other.sharesAccount(h) })
+	}
+	if !ms.isWithinShare(h) {
+		return false
 	}
 	if !ms.fits(h) {
 		ms.drop(func(other *moment) bool { return rests(other) && (other.scoped || !h.scoped) })
@@ -153,6 +156,22 @@ func (ms *Moments) hold(h *moment) bool {
 	return true
 }
 
+func (h *moment) sharesAccount(other *moment) bool {
+	return h.tenant == other.tenant && h.scoped == other.scoped
+}
+
+// isWithinShare reports whether a moment is its tenant's first, or leaves as much free as its tenant would then hold.
+// So no tenant's further moments end another's, or leave it no room.
+func (ms *Moments) isWithinShare(h *moment) bool {
+	own := 0
+	for _, other := range ms.held {
+		if other.sharesAccount(h) {
+			own += other.bytes
+		}
+	}
+	return own == 0 || own+h.bytes <= ms.memoryBytes/2-ms.bytesOf(h.scoped)-h.bytes
+}
+
 // fits gives half of the memory to tenants' own tokens and half to all others, so that no tenant can stop a backup.
 func (ms *Moments) fits(h *moment) bool {
 	bytes := ms.bytesOf(h.scoped)
@@ -164,7 +183,7 @@ func (ms *Moments) fits(h *moment) bool {
 func (ms *Moments) mustReplace(h *moment) (idlest *moment) {
 	own := 0
 	for _, other := range ms.held {
-		if h.scoped && other.scoped && h.tenant == other.tenant {
+		if h.scoped && other.sharesAccount(h) {
 			own++
 			if idlest == nil || other.isFinished() || !idlest.isFinished() && other.readAt < idlest.readAt {
 				idlest = other
