@@ -87,6 +87,9 @@ func tokenReturned(call *Call) string {
 
 // checkRefused judges what a refusal says of the token of a write.
 func (r *reader) checkRefused(call *Call) {
+	if call.continuesSnapshot() && (call.Code() == pb.Code_CODE_STRANDED || call.Code() == pb.Code_CODE_LOST) {
+		r.violate(ruleSnapshot, "a later page speaks of a token that its caller did not give", call)
+	}
 	w := r.tokens[tokenPresented(call)]
 	if w == nil || w.tenant != r.name {
 		return
