@@ -5,7 +5,6 @@ import (
 	"context"
 	"crypto/rand"
 	"crypto/sha256"
-	"errors"
 	"iter"
 
 	"tidewell.dev/homeport/internal/limits"
@@ -130,16 +129,32 @@ func (c *Client) Credentials(ctx context.Context) (all []*pb.Credential, _ error
 // CredentialsNamed is Credentials for one name, and so returns one or none.
 func (c *Client) CredentialsNamed(ctx context.Context, name string) ([]*pb.Credential, error) {
 	page, err := c.listCredentials(ctx, &pb.ListCredentialsRequest{Name: name})
-	return page.Items, err
+	return page.GetItems(), err
 }
 
 func (c *Client) listCredentials(ctx context.Context, q *pb.ListCredentialsRequest) (*pb.ListCredentialsResponse, error) {
 	response, err := c.Do(ctx, &pb.Request{Body: &pb.Request_ListCredentials{ListCredentials: q}})
-	if errors.Is(err, ErrInvalid) { // A node of 0.3.0 takes only the request for all, so the rest is one page.
-		q = &pb.ListCredentialsRequest{Cursor: q.Cursor, Name: q.Name}
-		response, err = c.Do(ctx, &pb.Request{Body: &pb.Request_ListCredentials{ListCredentials: &pb.ListCredentialsRequest{}}})
+	return response.GetListCredentials(), err
+}
+
+// askingForAllIfRefused wraps the end of a call for a page of credentials. A node of 0.3.0 takes only the request for all.
+func (c *Client) askingForAllIfRefused(spec Call) func(Result) {
+	return func(first Result) {
+		if first.Err.GetCode() != pb.Code_CODE_INVALID {
+			spec.Done(first)
+			return
+		}
+		all := spec
+		all.Request = &pb.Request{Body: &pb.Request_ListCredentials{ListCredentials: &pb.ListCredentialsRequest{}}}
+		all.Done = func(r Result) {
+			if r.Err == nil {
+				page := spec.Request.GetListCredentials().Page(r.Response.GetListCredentials())
+				r.Response.Body = &pb.Response_ListCredentials{ListCredentials: page}
+			}
+			spec.Done(r)
+		}
+		go c.Send(all)
 	}
-	return q.Page(response.GetListCredentials()), err
 }
 
 // Audit yields the region's record of operators' actions, newest first.

@@ -132,6 +132,9 @@ type call struct {
 // can make several hundred thousand a second. It neither adds tokens to reads nor remembers them.
 func (c *Client) Send(spec Call) {
 	request := spec.Request
+	if q := request.GetListCredentials(); q != nil && q.SizeVT() > 0 && q.HasSoundCursor() && q.Limit <= limits.PageItems {
+		spec.Done = c.askingForAllIfRefused(spec)
+	}
 	if key := keyOf(request); key != nil && *key == nil && !spec.Once {
 		request = request.CloneVT()
 		*keyOf(request) = new(c.newKey())

@@ -14,7 +14,7 @@ import (
 	"tidewell.dev/homeport/test/releases"
 )
 
-var stories = flag.String("stories", "Replay|Epoch|PutBack|FormerDisks|OldDisksDeletes|NeitherResolves|AnIndex|Indexes|Expir|Numbers",
+var stories = flag.String("stories", "Replay|Epoch|PutBack|FormerDisks|OldDisksDeletes|NeitherResolves|AnIndex|Indexes|Expir|Numbers|IsDeleted",
 	`earlier releases' stories whose logs are applied again; "." for all`)
 
 // forgingStories make up a shard-wide dictionary. No binary that writes disk format 16 ever proposed one.
@@ -40,6 +40,7 @@ func testItsLogs(t *testing.T, e releases.Release, itsStories ...string) {
 	releases.RunIn(t, "testdata", "cp", "reapply_test.go", filepath.Join(old, shard))
 	reapply := func(dir string, flags ...string) (lines []string) {
 		words := append([]string{"env", logs, fmt.Sprint("NARROW=", e == releases.First),
+			fmt.Sprint("CHECKSUMS=", e == releases.Previous), // Replicas of both releases compare their running ones.
 			"go", "test", "./" + shard, "-count=1", "-v", "-run=^TestReapply$"}, flags...)
 		return regexp.MustCompile(`(?m)^LOG .*`).FindAllString(releases.RunIn(t, dir, words...), -1)
 	}

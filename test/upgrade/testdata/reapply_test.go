@@ -9,6 +9,7 @@ import (
 	"hash/crc32"
 	"os"
 	"path/filepath"
+	"reflect"
 	"slices"
 	"strings"
 	"testing"
@@ -78,7 +79,13 @@ func reapply(t *testing.T, path string) {
 			check(json.Unmarshal([]byte(`{"Narrow": true}`), e.Restart))
 		}
 		b := group.Store().Batch()
-		if s.Apply(b, slices.Values([]replica.Entry{e})) != nil { // The recorded replica was sent a snapshot.
+		var checksum uint64
+		alone := func(yield func(replica.Entry) bool) {
+			if yield(e) && os.Getenv("CHECKSUMS") == "true" { // The first releases lack this method.
+				checksum = reflect.ValueOf(s).MethodByName("TakeEffects").Call(nil)[0].FieldByName("Checksum").Uint()
+			}
+		}
+		if s.Apply(b, alone) != nil { // The recorded replica was sent a snapshot.
 			fmt.Printf("LOG %s entry %d fails\n", path, n)
 			return
 		}
@@ -89,7 +96,7 @@ func reapply(t *testing.T, path string) {
 			sums[table] = crc32.Update(crc32.Update(sums[table], crc32.IEEETable, key), crc32.IEEETable, value)
 			return true
 		}))
-		fmt.Printf("LOG %s entry %d, %.100x, leaves %v%s\n", path, n, e.Data, sums, fieldsOf("", s.State().ProtoReflect()))
+		fmt.Printf("LOG %s entry %d, %.100x, adds %x, leaves %v%s\n", path, n, e.Data, checksum, sums, fieldsOf("", s.State().ProtoReflect()))
 	}
 }
 
