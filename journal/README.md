@@ -835,6 +835,15 @@ what that cost, which test shows it and who found it.
 - [2310. A word left out a running node](bugs/2310-a-word-left-out-a-running-node.md)
 - [2311. A tenant's token could end its numbers](bugs/2311-a-tenants-token-could-end-its-numbers.md)
 - [2314. A takeover misled a snapshot's reader, and a feed that began in a cut](bugs/2314-a-takeover-misled-snapshots-and-from-now.md)
+- [2316. Going back to 0.3.0 condemned a replica, and broke a gateway's list](bugs/2316-going-back-to-the-third-release.md)
+- [2330. Forked workers got each other's records](bugs/2330-forked-workers-got-each-others-records.md)
+- [2331. A query missed the Go client's own writes](bugs/2331-a-query-missed-the-clients-own-writes.md)
+- [2332. TypeScript saved other values than it was given](bugs/2332-typescript-saved-other-values-than-it-was-given.md)
+- [2333. Closing a client hid a write that was made](bugs/2333-closing-a-client-hid-a-write-that-was-made.md)
+- [2334. One frozen node failed a busy client's calls](bugs/2334-one-frozen-node-failed-a-busy-clients-calls.md)
+- [2335. Python collapsed under a gather, and leaked sockets](bugs/2335-python-collapsed-under-a-gather-and-leaked-sockets.md)
+- [2336. The clients waited for the wrong things](bugs/2336-the-clients-waited-for-the-wrong-things.md)
+- [2337. One document stopped a consumer of the feed](bugs/2337-one-document-stopped-a-consumer-of-the-feed.md)
 - [2340. A rejoin of many shards stopped for good](bugs/2340-a-rejoin-of-many-shards-stopped-for-good.md)
 - [2342. One damaged byte at the witness fenced both regions](bugs/2342-one-damaged-byte-at-the-witness-fenced-both-regions.md)
 - [2345. Compressed calls escaped the memory budget](bugs/2345-compressed-calls-escaped-the-memory-budget.md)
