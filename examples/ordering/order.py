@@ -226,9 +226,10 @@ class Shop:
         return f"Placed {name} as number {results[-1]['value']}, which leaves {left}."
 
     def cancel(self, name):
-        """Only the status needs a guard."""
+        """Guards all that it has read. Otherwise a replay could put back lines that have been amended since."""
         lines = self.latest(f"order:{name}")["lines"]
-        close = {"merge": f"order:{name}", "value": {"status": "cancelled"}, "if": {"/status": "open"}}
+        as_read = {"/status": "open", "/lines": lines}
+        close = {"merge": f"order:{name}", "value": {"status": "cancelled"}, "if": as_read}
         self.commit([close] + [change_stock(item, count) for item, count in lines.items()])
         return f"Cancelled {name}."
 

@@ -1,6 +1,7 @@
 package clients
 
 import (
+	"encoding/json"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -42,10 +43,25 @@ func runCode(t *testing.T, language, name, code string, program ...string) strin
 func TestTheTutorialPrintsWhatItSays(t *testing.T) {
 	t.Parallel()
 	const page = "docs/tutorial.md"
-	got := runCode(t, "python", "tutorial.py", strings.Join(blocks(t, page, "python"), "\n"), "venv/bin/python")
+	prompt := filepath.Join(root, "test/clients/testdata/prompt.py")
+	got := runCode(t, "python", "tutorial.py", strings.Join(blocks(t, page, "python"), "\n"), "venv/bin/python", prompt)
 	if want := strings.Join(blocks(t, page, "text"), ""); got != want {
 		t.Errorf("it prints\n%s\nand not\n%s", got, want)
 	}
+}
+
+func TestTheManualsOrdersAreRightThroughATakeoverAndAReplay(t *testing.T) {
+	t.Parallel()
+	printed, err := json.Marshal(map[string]any{
+		"tutorial": blocks(t, "docs/tutorial.md", "python"),
+		"guide":    blocks(t, "docs/guides/orders.md", "json"),
+		"example":  filepath.Join(root, "examples/ordering"),
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	story := filepath.Join(root, "test/clients/testdata/manuals_orders.py")
+	runCode(t, "python", "printed.json", string(printed), "venv/bin/python", "-B", story)
 }
 
 func TestTheExamplesRun(t *testing.T) {
