@@ -60,6 +60,13 @@ func (op *Op) Compared(visit func(f Field, last bool)) {
 	}
 }
 
+// Bounded is Compared for the field of an add that goes toward its min or its max, and so can be made only so often.
+func (op *Op) Bounded(visit func(f Field, last bool)) {
+	if add := op.Add; add != nil && (add.By <= 0 && add.Min != nil || add.By >= 0 && add.Max != nil) {
+		op.path.fields(visit)
+	}
+}
+
 func (p path) fields(visit func(f Field, last bool)) {
 	f := Root
 	for _, name := range p {

@@ -36,15 +36,21 @@ func (c StrandedConflict) Name() string {
 	return strings.ToLower(strings.TrimPrefix(c.String(), "STRANDED_CONFLICT_"))
 }
 
-// AdviceToForce ends the explanation of each conflict that force overrides.
-const AdviceToForce = "; look at its records, then discard it or force the replay"
+// adviceToForce ends the explanation of each conflict that force overrides.
+const adviceToForce = "; look at its records, then discard it or force the replay"
+
+// AdvisesForce reports whether a conflict leaves an operator to choose between force and a discard.
+func (c StrandedConflict) AdvisesForce() bool {
+	return c == StrandedConflict_STRANDED_CONFLICT_WRITTEN || c == StrandedConflict_STRANDED_CONFLICT_KEY ||
+		c == StrandedConflict_STRANDED_CONFLICT_UNKNOWN
+}
 
 // Explain says what the conflict is, and what an operator can do about it. The record is the item's ConflictKey.
 func (c StrandedConflict) Explain(record string) string {
 	switch {
 	case c == StrandedConflict_STRANDED_CONFLICT_WRITTEN:
 		return fmt.Sprintf("record %q has been written since, so it is no longer what this write found", record) +
-			AdviceToForce
+			adviceToForce
 	case c == StrandedConflict_STRANDED_CONFLICT_TENANT:
 		return "it may be of another tenant than the one that has the name now; look at it, then discard it, " +
 			"or force its tenant's creation if the ledger has that, and else this write"
@@ -54,7 +60,7 @@ func (c StrandedConflict) Explain(record string) string {
 	case c == StrandedConflict_STRANDED_CONFLICT_EARLIER:
 		return fmt.Sprintf("it builds on an earlier stranded write to record %q; decide on that first", record)
 	case c == StrandedConflict_STRANDED_CONFLICT_KEY:
-		return "its idempotency key has since been used for a different write" + AdviceToForce
+		return "its idempotency key has since been used for a different write" + adviceToForce
 	case c == StrandedConflict_STRANDED_CONFLICT_QUOTA:
 		return "it would take its tenant past its quota, even by force; delete some records, or ask an admin to raise the quota"
 	case c == StrandedConflict_STRANDED_CONFLICT_GUARD && record == "":
@@ -65,9 +71,9 @@ func (c StrandedConflict) Explain(record string) string {
 			"change the record, or discard this", record)
 	case record != "":
 		return fmt.Sprintf("record %q may have been changed or deleted since, and a replay would undo that", record) +
-			AdviceToForce
+			adviceToForce
 	default:
-		return "what this write overwrote was lost with a region's disks" + AdviceToForce
+		return "what this write overwrote was lost with a region's disks" + adviceToForce
 	}
 }
 

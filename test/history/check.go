@@ -22,8 +22,6 @@ type checker struct {
 	tokens  map[string]*write // of acknowledged and stranded writes
 	// operations is by start.
 	operations []*operation
-	// upgradedAt is when no node of release 0.3.0 is left for sure.
-	upgradedAt time.Duration
 	// marksFrom is when the upgrade had surely been finished.
 	marksFrom time.Duration
 	// lossReported says that some takeover has a loss window.
@@ -60,7 +58,7 @@ func Check(h *History) *Report {
 	c.checkTakeovers()
 	c.checkCuts()
 	c.gatherOperations()
-	c.upgradedAt, c.marksFrom = c.whenUpgraded(), c.whenMarked()
+	c.marksFrom = c.whenMarked()
 
 	c.sortByTenant()
 	for _, x := range h.Expiries {

@@ -5,7 +5,6 @@ import (
 	"math"
 	"reflect"
 	"slices"
-	"strings"
 	"time"
 
 	pb "tidewell.dev/homeport/proto/homeportv1"
@@ -85,6 +84,8 @@ func (k stockKeeper) mayHaveNamedDocument(op *pb.Op, v version) bool {
 type remakes struct {
 	// doubted has the records that a replay has put, deleted or merged into, if that replay may have overridden.
 	doubted map[string]bool
+	// addedTo has those that a replay has added to, and may not have found as its write did.
+	addedTo map[string]bool
 	// faithful has, for each record, the stranded write whose replay left it just as that had, if one did.
 	faithful map[string]remake
 }
@@ -95,6 +96,7 @@ type remake struct{ of, by *write }
 func (r remakes) doubtAll(ops []*pb.Op) {
 	for _, op := range ops {
 		r.doubted[op.Key] = r.doubted[op.Key] || !op.Check && op.Add == nil
+		r.addedTo[op.Key] = r.addedTo[op.Key] || op.Add != nil
 	}
 }
 
@@ -116,12 +118,17 @@ func (k stockKeeper) note(r remakes, m remake, at stockAt) {
 	for _, op := range ops {
 		if !op.Check && asFound[op.Key] {
 			r.faithful[op.Key] = m
+		} else if op.Add != nil {
+			r.addedTo[op.Key] = true
 		}
 	}
 }
 
 func (r remakes) restsOnDoubt(op *pb.Op) bool {
-	return r.doubted[op.Key] && (op.Check || op.IfAbsent || op.IfMatch != nil || op.If != nil)
+	conditional := op.Check || op.IfAbsent || op.IfMatch != nil || op.If != nil
+	add := op.GetAdd()
+	bounded := add != nil && (add.By <= 0 && add.Min != nil || add.By >= 0 && add.Max != nil)
+	return r.doubted[op.Key] && (conditional || bounded) || r.addedTo[op.Key] && conditional
 }
 
 // doubt turns the pass of such a commit into no verdict.
@@ -132,9 +139,11 @@ func (r remakes) doubt(o outcome, ops []*pb.Op) outcome {
 	return o
 }
 
-// replayed returns the remakes of the items that have been made again. It doubts those that it cannot place on the trunk.
+// replayed returns the remakes of the items that have been made again. It doubts clients' retries, and the replays that
+// it cannot place on the trunk.
 func (k stockKeeper) replayed() remakes {
-	made, replays := remakes{map[string]bool{}, map[string]remake{}}, map[*pb.StrandedWrite]bool{}
+	made := remakes{doubted: map[string]bool{}, addedTo: map[string]bool{}, faithful: map[string]remake{}}
+	replays := map[*pb.StrandedWrite]bool{}
 	var placed []remake
 	for _, w := range k.trunk.writes {
 		if w == nil || k.partlyKnown() {
@@ -146,7 +155,8 @@ func (k stockKeeper) replayed() remakes {
 	}
 	for _, item := range slices.Concat(k.ledger, k.requests) {
 		switch {
-		case item.State != pb.StrandedState_STRANDED_STATE_REPLAYED || replays[item]:
+		case item.State == pb.StrandedState_STRANDED_STATE_OPEN, item.State == pb.StrandedState_STRANDED_STATE_DISCARDED:
+		case replays[item]:
 		case len(item.Asked) > 0:
 			made.doubtAll(item.Asked)
 		default:
@@ -163,7 +173,7 @@ func (k stockKeeper) replayed() remakes {
 func (c *checker) whenMarked() time.Duration {
 	wasLower, marked := false, time.Duration(math.MaxInt64)
 	for _, call := range c.calls {
-		if versions := call.Response.GetStatus().GetVersions(); versions.GetFeatureLevel() >= guardsLevel {
+		if versions := call.Response.GetStatus().GetVersions(); versions.GetFeatureLevel() >= marksLevel {
 			marked = min(marked, call.End)
 		} else {
 			wasLower = wasLower || versions.GetFeatureLevel() > 0
@@ -175,31 +185,13 @@ func (c *checker) whenMarked() time.Duration {
 	return marked
 }
 
-// guardsLevel is the feature level from which no leader replays an add beneath a condition that fails.
-const guardsLevel = 4
-
-// whenUpgraded returns when a status first showed that level, if any showed release 0.3.0 running, and otherwise zero.
-func (c *checker) whenUpgraded() time.Duration {
-	ranEarlier, upgraded := false, time.Duration(math.MaxInt64)
-	for _, call := range c.calls {
-		versions := call.Response.GetStatus().GetVersions()
-		ranEarlier = ranEarlier || slices.ContainsFunc(versions.GetRunning(), isThirdRelease)
-		if versions.GetFeatureLevel() >= guardsLevel {
-			upgraded = min(upgraded, call.End)
-		}
-	}
-	if !ranEarlier {
-		return 0
-	}
-	return upgraded
-}
-
-func isThirdRelease(version string) bool { return strings.HasPrefix(version, "0.3.0+") }
+// marksLevel is the feature level from which a replay marks all that it overrides.
+const marksLevel = 5
 
 // checkGuards holds for a replay as for any write, forced or not.
 func (k stockKeeper) checkGuards(w *write) {
 	before := func(key string) (version, bool) { return w.line.at(key, w.seq-1) }
-	if k.judgeGuards(k.asked(w), before, hasAdd(k.asked(w)) && w.sent >= k.upgradedAt) == fail {
+	if k.judgeGuards(k.asked(w), before, hasAdd(k.asked(w))) == fail {
 		k.violate(ruleCondition, "a write was applied though a guard fails", describeOps(k.asked(w)), w)
 	}
 }

@@ -9,8 +9,6 @@ func inShard(test string) catcher { return catcher{"internal/core/shard", test} 
 
 // forecastMutants are in what force may do, and in what an item's conflict says of that.
 var forecastMutants = []mutant{
-	oneEdit("ledger: trust the replays from before the upgrade", "shard/rules/ledger_overrides.go",
-		`item.Write.By == ""`, `item == nil`, catcher{"test/stories/ledger", "TestNoIfRestsOnAnOverrideFromBeforeTheUpgrade"}),
 	oneEdit("force an add beneath a condition that fails",
 		"shard/rules/ledger_rework.go", "if !op.Check && !guardsAdd {", "if !op.Check {", randomLedgers),
 	oneEdit("let an add's condition rest on an override",
@@ -22,15 +20,6 @@ var forecastMutants = []mutant{
 	oneEdit("match an ETag with a put that was retried over a later write",
 		"shard/rules/ledger_rework.go", "j.behind(j.OwnMark(tenant, key, record.Seq).Base) <= j.fork && ", "",
 		catcher{ledgerStories, "TestARetriedPutMeetsNoETagOfALaterRestock"}),
-	oneEdit("take a put over an incomplete run of edits for no override",
-		"shard/rules/ledger_overrides.go", "!j.foundDocument(op, keyspace.ParseRecord(stored).Compressed)", "keyspace.IsStandIn(stored)",
-		catcher{ledgerStories, "TestAPutOverAnIncompleteRunOfEditsMeetsNoLaterGuard"}),
-	oneEdit("pass no override on through a condition",
-		"shard/rules/ledger_overrides.go", "return j.restsOnOverride(&op)", "return false",
-		catcher{ledgerStories, "TestAnOverridePassesThroughTheConditionsThatRestOnIt"}),
-	oneEdit("forget an override that a takeover stranded",
-		"shard/rules/ledger_overrides.go", " || original != item && s.Judging(original, watch).overrides(records)", "",
-		catcher{ledgerStories, "TestAnOverrideOutlastsATakeoverThatStrandsIt"}),
 	oneEdit("keep a key's conflict until its record is dropped",
 		"shard/rules/ledger_same_key.go", " && !s.hasLetGo(holder, now)", "",
 		catcher{ledgerStories, "TestBothRegionsEndAKeyConflictTogether"}),

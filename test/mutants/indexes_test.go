@@ -14,7 +14,7 @@ var indexMutants = []mutant{
 		"shard/apply/kind_write.go", "c.moveRows(e.Tenant, e.IndexRows.GetAdded(), e.IndexRows.GetRemoved())", "",
 		indexStory("TestAReplayWorksOutItsRowsAgainAndForceDoesNotPassAUniqueIndex")),
 	oneEdit("indexes: replay a write without its rows",
-		"shard/apply/ledger_replay.go", "IndexRows: rows,", "",
+		"shard/apply/ledger_replay.go", "e.Replaced = done.Replaced", "e.Replaced, e.IndexRows = done.Replaced, nil",
 		indexStory("TestAReplayWorksOutItsRowsAgainAndForceDoesNotPassAUniqueIndex")),
 	oneEdit("indexes: judge uniqueness by the store alone",
 		"shard/apply/indexes.go", "holders[string(row.Key)] = row.Value", "",

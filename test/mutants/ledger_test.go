@@ -19,11 +19,6 @@ var ledgerMutants = []mutant{
 		catcher{shardTests, "TestAnItemDoesNotCallARecordAbsentOnceTheItemBeforeItIsEmptied"},
 	},
 	{
-		"let an ETag from before an upgrade match any replay of its write",
-		[]edit{{"shard/rules/ledger_overrides.go", "NamesETag(op.Op) && j.lastReplayReachedBeyond(op.Key)", "false"}},
-		catcher{"test/stories/ledger", "TestNoETagRestsOnAnOverrideOfAnotherRecordFromBeforeTheUpgrade"},
-	},
-	{
 		"screen no check of an ETag before an upgrade is finished",
 		[]edit{{"shard/apply/ledger_screening.go", " || h.ChecksETag(item.Write)", ""}},
 		catcher{"test/stories/ledger", "TestACheckBeforeTheUpgradeMatchesNoEditThatLacksTheEditsBeneathIt"},

@@ -154,7 +154,11 @@ func TestAConflictSaysWhatForceWouldMeetInItsTurn(t *testing.T) {
 			commits{{takeStock(2)}, {takeStock(2)}}, commits{{putOp("stock", `{"n":3}`)}}, "written/guard",
 		},
 		"it waits for a forced put": {
-			commits{{putOp("stock", `{"n":50}`)}, {takeStock(20)}}, commits{{takeStock(1)}}, "written/earlier",
+			commits{{putOp("stock", `{"n":50}`)}, {checkOp("stock", `{"/n":50}`), pack}}, commits{{takeStock(1)}},
+			"written/earlier",
+		},
+		"only a forced put would meet its min": {
+			commits{{putOp("stock", `{"n":50}`)}, {takeStock(20)}}, commits{{takeStock(1)}}, "written/guard",
 		},
 		"the delivery is too small": {commits{{takeStock(-1)}, {takeStock(6)}}, commits{{takeStock(1)}}, "/guard"},
 		"only a forced item would take its stock": {

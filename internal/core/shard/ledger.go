@@ -42,17 +42,39 @@ func (s *Shard) emptiesEarly() bool {
 
 // NeedsScreening reports whether a request has to go through Screen. It runs on the loop.
 func (s *Shard) NeedsScreening(request *pb.Request) bool {
-	if s.Level() >= release.Rolling {
+	if s.Level() >= release.EveryOverrideMarked {
 		return false
 	}
 	if commit := request.GetCommit(); commit != nil {
-		return s.state.StrandedStates&apply.DisplacedBit != 0 && (commit.IdempotencyKey != nil || len(commit.Resolves) > 0)
+		mayRetryDisplaced := s.Level() < release.Rolling && s.state.StrandedStates&apply.DisplacedBit != 0
+		return mayRetryDisplaced && (commit.IdempotencyKey != nil || len(commit.Resolves) > 0)
 	}
 	return request.GetReplayStep() != nil || request.GetResolve() != nil && !request.GetResolve().Discard
 }
 
+// decisionCounts are the replays, discards and steps of bulk replays that this replica has proposed, and those of them
+// that have been applied or given up.
+type decisionCounts struct{ proposed, ended uint64 }
+
+// count counts a decision, which ends when the function that it returns is called.
+func (d *decisionCounts) count(done func(Result)) func(Result) {
+	d.proposed++
+	return func(result Result) {
+		d.ended++
+		done(result)
+	}
+}
+
+// DecisionsEnded is for a Screening. It must be asked before the screening reads anything.
+func (s *Shard) DecisionsEnded() uint64 { return s.decisions.ended }
+
 // ProposeScreened is Propose for a replay, or a step of a bulk replay, that Screen has not refused.
 func (s *Shard) ProposeScreened(c *shardpb.Command, found apply.Screening, done func(Result)) {
+	if found.Doubtful && found.DecisionsEnded != s.decisions.proposed {
+		done(apply.Refused(pb.Errorf(pb.Code_CODE_UNAVAILABLE,
+			"shard %d makes one such replay at a time until the upgrade is finished; try again", s.ID)))
+		return
+	}
 	if replay := c.GetResolve(); replay != nil && replay.Request.IfCurrent == nil {
 		replay.Request = replay.Request.CloneVT()
 		replay.Request.IfCurrent = pb.NilIfEmpty(found.Digest)

@@ -35,7 +35,12 @@ func (l *lone) makeEach(ops []*pb.Op) {
 }
 
 func (l *lone) tryReplay(item *pb.StrandedWrite, force bool) *pb.Response {
-	return l.do(resolveCommand(&pb.ResolveRequest{Id: item.Id, Force: force}))
+	request := &pb.ResolveRequest{Id: item.Id, Force: force}
+	response := l.do(resolveCommand(request))
+	if apply.MayAdviseForce(request, response.GetError()) {
+		return l.ExplainRefusal(item.Id, response.GetError()).Response()
+	}
+	return response
 }
 
 func TestWhatAStrandedChangeConflictsWith(t *testing.T) {

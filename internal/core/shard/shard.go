@@ -52,6 +52,7 @@ type Shard struct {
 	clock clockKeeper
 
 	unapplied   map[string]unapplied // by tenant
+	decisions   decisionCounts
 	undelivered undeliveredWrites
 	backlog     backlog
 	// decisionsSentAt is where the outbox ended once this leader had last passed on lost decisions.
@@ -176,7 +177,7 @@ func (s *Shard) Propose(c *shardpb.Command, done func(Result)) {
 	c.StepTenants = cmp.Or(s.StepTenants, apply.StepTenants)
 	if tenant, replays := replayedTenant(c); replays {
 		c.LostDictionaries = s.lostDictionaries(tenant)
-		done = s.noteUnapplied(tenant, unapplied{replays: 1}, done)
+		done = s.noteUnapplied(tenant, unapplied{replays: 1}, s.decisions.count(done))
 	}
 	s.propose(c, nil, s.needOfCommand(c), done)
 }

@@ -316,6 +316,8 @@ func (w *writer) applied(j *job, s *shard.Shard, result shard.Result) {
 		// It was not applied here, or not yet: the shard has another leader.
 		j.out, j.uncertain = false, j.uncertain || e.OutcomeUnknown
 		w.jobs.later(j, e)
+	case apply.MayAdviseForce(j.GetRequest().GetResolve(), e):
+		w.explainRefusal(j, s, result)
 	default:
 		w.acknowledgeOnceDelivered(j, s, result)
 	}

@@ -81,29 +81,46 @@ func (cm *committer) commit(c *Change, r *pb.CommitRequest, fingerprint uint64, 
 	if e != nil {
 		return Refused(e)
 	}
-	rows, e := c.rowsOfWrite(r.Tenant, made.Ops, made.Before, r.Ops)
-	if e != nil {
-		return Refused(e)
-	}
-	added, e := cm.withinQuota(c, r.Tenant, made.Ops, made.Before, rows)
-	if e != nil {
-		return Refused(e)
-	}
 	entry := &cm.entry
-	entry.Tenant, entry.Ops = r.Tenant, made.Ops
-	entry.By = c.by
-	entry.Asked, entry.Resolves = made.Asked, r.Resolves
-	entry.Numbers, entry.IndexRows = made.Numbers, rows
+	entry.Tenant, entry.By, entry.Resolves = r.Tenant, c.by, r.Resolves
 	entry.IdempotencyKey, entry.Fingerprint = r.GetIdempotencyKey(), fingerprint
-	entry.Replaced = c.replacedByCommit(entry, made.Before)
-	offset := cm.write(c, entry, made.Before, added)
+	saved, e := cm.save(c, entry, made, r.Ops, func() { entry.Replaced = c.replacedByCommit(entry, made.Before) })
 	*entry = shardpb.Entry{}
+	if e != nil {
+		return Refused(e)
+	}
 	t = c.current(r.Tenant)
 	answer := cm.answer(c, r.Tenant, &keyspace.IdempotencyRecord{
-		Origin: c.Here, Offset: offset, Epoch: t.Epoch, Seq: t.Seq, Results: string(made.Asked.GetResults()),
+		Origin: c.Here, Offset: saved.offset, Epoch: t.Epoch, Seq: t.Seq, Results: string(made.Asked.GetResults()),
 	})
-	answer.Added = added
+	answer.Added = saved.added
 	return answer
+}
+
+// savedWrite is where a write is in the outbox, and what it added to its tenant.
+type savedWrite struct {
+	offset uint64
+	added  keyspace.Size
+}
+
+// save is how a commit and a replay both end, so whatever refuses the one refuses the other. It judges an outcome by
+// the tenant's indexes and quota, and writes it as the entry. A refusal numbers the operations as asked does. The
+// caller completes the entry once it is accepted, and has its outcome.
+func (cm *committer) save(
+	c *Change, e *shardpb.Entry, made rules.Outcome, asked []*pb.Op, complete func(),
+) (savedWrite, *pb.Error) {
+	rows, refusal := c.rowsOfWrite(e.Tenant, made.Ops, made.Before, asked)
+	if refusal != nil {
+		return savedWrite{}, refusal
+	}
+	added, refusal := cm.withinQuota(c, e.Tenant, made.Ops, made.Before, rows)
+	if refusal != nil || c.dry {
+		return savedWrite{}, refusal
+	}
+	e.Ops, e.Asked = made.Ops, made.Asked
+	e.Numbers, e.IndexRows = made.Numbers, rows
+	complete()
+	return savedWrite{cm.write(c, e, made.Before, added), added}, nil
 }
 
 // errRetryElsewhere refuses the retry of a stranded write in a region that does not own its tenant. Such a write is proposed only because

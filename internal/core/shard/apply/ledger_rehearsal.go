@@ -112,3 +112,26 @@ func (h *Rehearsal) DryReplay(name []byte, force bool) (*shardpb.Item, *pb.Error
 	defer func() { h.dry = false }()
 	return item, h.Replay(item, force)
 }
+
+// Explain returns the refusal of an item's unforced replay. If that advises force, and force would be refused too, it
+// returns what force would be told.
+func (h *Rehearsal) Explain(name []byte, refusal *pb.Error) *pb.Error {
+	item := h.OpenItem(name)
+	if item == nil || !h.Judge(item, h.Change).Conflict.AdvisesForce() {
+		return refusal
+	}
+	item, forced := h.DryReplay(name, true)
+	met := h.ObstacleIn(forced, item)
+	if h.Err != nil || met.Conflict == rules.NoConflict {
+		return refusal
+	}
+	if met.Conflict == rules.ConflictGuard {
+		forced.Code = refusal.Code
+	}
+	return forced
+}
+
+// MayAdviseForce reports whether Explain could improve on the answer to a request.
+func MayAdviseForce(r *pb.ResolveRequest, refusal *pb.Error) bool {
+	return r != nil && !r.Force && refusal.GetCode() == pb.Code_CODE_PRECONDITION_FAILED && len(refusal.Failed) == 0
+}

@@ -2,7 +2,6 @@ package apply
 
 import (
 	"slices"
-	"strings"
 
 	"tidewell.dev/homeport/internal/core/shard/keyspace"
 	"tidewell.dev/homeport/internal/core/shard/ledger"
@@ -53,7 +52,7 @@ func (rs *resolver) resolve(c *Change, r *shardpb.Resolve, scope *pb.TenantScope
 		rs.discard(c, item, r.Actor)
 	case item.State == ledger.Open:
 		if e := rs.replay(c, item, r); e != nil {
-			return Refused(rs.plainest(c, name, r, e))
+			return Refused(e)
 		}
 	case item.State != ledger.Superseded && r.Request.Discard != (item.State == ledger.Discarded):
 		return Refused(errAlready(item.State))
@@ -66,27 +65,6 @@ func (rs *resolver) resolve(c *Change, r *shardpb.Resolve, scope *pb.TenantScope
 		answer.Offset = c.ShardState.Outbox.End // If it is a repeat, the first may still be on its way.
 	}
 	return answer
-}
-
-// plainest returns what force would be told, in place of a conflict that advises force in vain. Only the proposer
-// builds an answer, so this leaves no trace, even if it fails to read something.
-func (rs *resolver) plainest(c *Change, name []byte, r *shardpb.Resolve, refusal *pb.Error) *pb.Error {
-	if !c.awaited || r.Request.Force || !strings.HasSuffix(refusal.Detail, pb.AdviceToForce) {
-		return refusal
-	}
-	kept := c.Source
-	defer func() { c.Source = kept }()
-	c.Rehearsing = true
-	h := Rehearsal{Change: c, Resolver: rs}
-	item, forced := h.DryReplay(name, true)
-	met := c.ObstacleIn(forced, item)
-	if c.Err != nil || met.Conflict == rules.NoConflict {
-		return refusal
-	}
-	if met.Conflict == rules.ConflictGuard {
-		forced.Code = refusal.Code
-	}
-	return forced
 }
 
 // describeResolved answers with an item that is closed. Only the proposer builds an answer, so what that fails to read must not fail the
@@ -207,42 +185,39 @@ func (rs *resolver) replayWrite(c *Change, item *shardpb.Item, v rules.Verdict, 
 			return e
 		}
 	}
-	overrides := !c.dry && c.ReplayOverrides(item, before)
-	var numbers *shardpb.NumbersChange
+	return rs.writeAgain(c, item, before, v, r)
+}
+
+// writeAgain makes a loaded item that may be replayed, over the stored records of its operations.
+func (rs *resolver) writeAgain(
+	c *Change, item *shardpb.Item, before [][]byte, v rules.Verdict, r *shardpb.Resolve,
+) *pb.Error {
+	w := item.Write
+	made := rules.Outcome{Ops: w.Ops}
 	if w.Asked != nil {
-		made, e := c.workOutAgain(item)
-		if e != nil {
-			return e
+		var refusal *pb.Error
+		if made, refusal = c.workOutAgain(item); refusal != nil {
+			return refusal
 		}
 		w.Ops, w.Asked = made.Ops, made.Asked
-		numbers = made.Numbers
 	}
-	rows, e := c.rowsOfWrite(w.Tenant, w.Ops, before, w.Ops)
-	if e != nil {
-		return e
+	made.Before = before
+	e := &shardpb.Entry{
+		Tenant: w.Tenant, IdempotencyKey: rules.ReplayKey(item), KeyTaken: v.Conflict == rules.ConflictKey,
+		Fingerprint: w.Fingerprint, Resolves: w.Resolves,
 	}
-	added, e := rs.committer.withinQuota(c, w.Tenant, w.Ops, before, rows)
-	if e != nil || c.dry {
-		return e
-	}
-	replaced, under := c.ReplacedByReplay(item, w, before)
-	seq := c.current(w.Tenant).Seq + 1
-	var marks []*shardpb.MarkChange
-	if overrides {
-		marks = c.MarksOfOverride(w, seq, before)
-	}
-	rs.committer.write(c, &shardpb.Entry{
-		Tenant: w.Tenant, Ops: w.Ops, IdempotencyKey: rules.ReplayKey(item), KeyTaken: v.Conflict == rules.ConflictKey, Fingerprint: w.Fingerprint, Replaced: replaced,
-		Resolutions: []*shardpb.Resolution{{
-			Item: ledger.NameOf(item), State: ledger.Replayed, Actor: r.Actor, Order: r.Order,
-			RemadeBy: seq, Replaced: replaced, Beneath: under,
-		}},
-		Asked: w.Asked, Resolves: w.Resolves, Marks: marks, IndexRows: rows, Numbers: numbers,
-	}, before, added)
-	if c.AfterFirstRelease {
+	_, refusal := rs.committer.save(c, e, made, made.Ops, func() {
+		done := &shardpb.Resolution{Item: ledger.NameOf(item), State: ledger.Replayed, Actor: r.Actor, Order: r.Order}
+		done.RemadeBy = c.current(w.Tenant).Seq + 1
+		e.Marks = c.MarksOfReplay(item, done.RemadeBy, before)
+		done.Replaced, done.Beneath = c.ReplacedByReplay(item, e, before)
+		e.Replaced = done.Replaced
+		e.Resolutions = []*shardpb.Resolution{done}
+	})
+	if refusal == nil && !c.dry && c.AfterFirstRelease {
 		rs.closeWholeOf(c, item)
 	}
-	return nil
+	return refusal
 }
 
 // supersedeByPieces closes an item whose pieces have made all of it, and with it the items that a write would have closed as its repeats.

@@ -21,18 +21,10 @@ const (
 	markedCommits = 10_000
 )
 
-// takenOverAt returns the seq of a watched tenant at the last takeover.
-func takenOverAt(w *shardpb.Watch) uint64 {
-	if len(w.Periods) == 0 {
-		return 0
-	}
-	return w.Periods[len(w.Periods)-1].AfterSeq
-}
-
 // addClient adds a client's edit to a mark. Once an edit from after the takeover has left the list, the list can spare
 // no item its conflict, and is kept no longer.
 func (m *marker) addClient(mark *shardpb.Mark) {
-	if m.BeforeThirdRelease || mark.EarlierClient > takenOverAt(m.watch) {
+	if m.BeforeThirdRelease || mark.EarlierClient > rules.TakenOverAt(m.watch) {
 		mark.EarlierClient, mark.ClientsBefore = mark.Client, nil
 	} else {
 		mark.ClientsBefore = latestListed(mark, append(mark.ClientsBefore, mark.Client))
@@ -57,7 +49,8 @@ func (c *Change) markReplaced(e *shardpb.Entry, records [][]byte) {
 		return
 	}
 	watch := c.WatchOf(e.Tenant)
-	if len(watch.Periods) == 0 || e.Replaced <= watch.Periods[0].AfterSeq || e.Seq > takenOverAt(watch)+markedCommits {
+	if len(watch.Periods) == 0 || e.Replaced <= watch.Periods[0].AfterSeq ||
+		e.Seq > rules.TakenOverAt(watch)+markedCommits {
 		return
 	}
 	mark := &shardpb.Mark{Latest: e.Replaced}

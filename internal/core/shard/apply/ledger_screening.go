@@ -5,6 +5,7 @@ import (
 	"tidewell.dev/homeport/internal/core/shard/ledger"
 	"tidewell.dev/homeport/internal/core/shard/rules"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
+	"tidewell.dev/homeport/internal/release"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
@@ -14,8 +15,12 @@ import (
 //   - A write that checks the ETag of a stranded write, which was made again with another result (the same file).
 //   - The retry of a write that 0.2.0 let another tenant's commit resolve (rules/ledger_resolves.go).
 //
-// Until an upgrade is finished, replicas must apply commands as that release does. So a leader first rehearses each
-// command that could make such a write, and proposes only what the rehearsal allows.
+// Release 0.4.0 still makes one: an add whose guard rests on an override that it did not mark
+// (rules/ledger_overrides.go).
+//
+// Until an upgrade is finished, replicas must apply commands as the earlier release does. So a leader first rehearses
+// each command that could make such a write, and proposes only what the rehearsal allows, and only if no other decision
+// on the ledger has come between.
 
 // itemsScreenedPerStep bounds a step of a bulk replay while it has to be screened.
 const itemsScreenedPerStep = 256
@@ -24,6 +29,11 @@ const itemsScreenedPerStep = 256
 type Screening struct {
 	// Refusal is the request's answer, if it must not be proposed.
 	Refusal *pb.Error
+
+	// Doubtful says that the request may be proposed only on the ledger that was rehearsed. DecisionsEnded is how many
+	// decisions the leader had seen to their end before that.
+	Doubtful       bool
+	DecisionsEnded uint64
 
 	// Digest names the documents on which a forced replay was rehearsed.
 	Digest string
@@ -38,6 +48,7 @@ func (h *Rehearsal) Screen(request *pb.Request) (found Screening, screened bool)
 		found = h.screenCommit(body.Commit)
 	case *pb.Request_ReplayStep:
 		found = h.screenStep(body.ReplayStep)
+		found.Doubtful = true
 	case *pb.Request_Resolve:
 		name, _, _ := ledger.ParseID(body.Resolve.Id)
 		item := h.OpenItem(name)
@@ -45,14 +56,15 @@ func (h *Rehearsal) Screen(request *pb.Request) (found Screening, screened bool)
 			return Screening{}, true // If the item is damaged, its replay has the same trouble.
 		}
 		found = h.screenReplay(item, body.Resolve)
+		found.Doubtful = true
 	}
 	return found, h.Err == nil
 }
 
-// mayBeMisjudged reports whether 0.3.0 might replay an item that must be refused.
+// mayBeMisjudged reports whether the rules of the shard's level might replay an item that must be refused.
 func (h *Rehearsal) mayBeMisjudged(item *shardpb.Item) bool {
 	h.LoadOps(item)
-	return h.HasDisplaced() || h.AddsUnderCondition(item.Write) || h.ChecksETag(item.Write)
+	return h.GuardsAdd(item.Write) || !h.Allows(release.Rolling) && (h.HasDisplaced() || h.ChecksETag(item.Write))
 }
 
 func (h *Rehearsal) screenCommit(r *pb.CommitRequest) Screening {
@@ -62,20 +74,24 @@ func (h *Rehearsal) screenCommit(r *pb.CommitRequest) Screening {
 	return Screening{Refusal: h.Resolver.ledger.judgeResolves(h.Change, r, keyspace.Fingerprint(r.Ops, r.Resolves...))}
 }
 
-// screenReplay ties force to the records that it has seen, since a client may yet write them before the replay.
+// screenReplay ties force to the records that it has seen, if the replay will not look at its conditions again. A
+// client may yet write those records.
 func (h *Rehearsal) screenReplay(item *shardpb.Item, r *pb.ResolveRequest) Screening {
 	var found Screening
-	if w := item.Write; r.Force && h.AddsUnderCondition(w) {
+	if w := item.Write; r.Force && !h.Allows(release.Rolling) && h.AddsUnderCondition(w) {
 		found.Digest = rules.CurrentDigest(len(w.Ops), func(op int) []byte {
 			return h.Decompress(w.Tenant, keyspace.ParseRecord(h.Get(h.Record(w.Tenant, w.Ops[op].Key))).Compressed)
 		})
 	}
 	h.dry = true
 	found.Refusal = h.Resolver.resolve(h.Change, &shardpb.Resolve{Request: r}, h.Scope).Response.GetError()
+	if MayAdviseForce(r, found.Refusal) {
+		found.Refusal = h.Explain(ledger.NameOf(item), found.Refusal)
+	}
 	return found
 }
 
-// screenStep ends a step before the first item that must be refused, and that 0.3.0 might replay.
+// screenStep ends a step before the first item that must be refused, and that might be misjudged.
 func (h *Rehearsal) screenStep(step *pb.ReplayStep) Screening {
 	names, _ := h.itemsOfStep(&shardpb.ReplayClean{Step: step, Items: itemsScreenedPerStep})
 	for i, name := range names {

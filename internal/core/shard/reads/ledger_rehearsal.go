@@ -4,6 +4,7 @@ import (
 	"tidewell.dev/homeport/internal/core/shard/apply"
 	"tidewell.dev/homeport/internal/core/shard/cache"
 	"tidewell.dev/homeport/internal/core/shard/keyspace"
+	"tidewell.dev/homeport/internal/core/shard/ledger"
 	"tidewell.dev/homeport/internal/core/shard/rules"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 	pb "tidewell.dev/homeport/proto/homeportv1"
@@ -67,4 +68,19 @@ func (s *Replica) Screen(request *pb.Request) apply.Screening {
 			"shard %d cannot read all that this depends on; try again, or finish the upgrade", s.ID)}
 	}
 	return found
+}
+
+// ExplainRefusal is Rehearsal.Explain on the shard as it is now, which may be later than the refusal. It blocks, and is
+// safe from any goroutine.
+func (s *Replica) ExplainRefusal(id string, refusal *pb.Error) *pb.Error {
+	name, _, _ := ledger.ParseID(id)
+	explained := refusal
+	s.Look(func(r *Reading) {
+		r.atOneMoment(func() {
+			if h := r.rehearse(); h != nil {
+				explained = h.Explain(name, refusal)
+			}
+		})
+	})
+	return explained
 }

@@ -38,6 +38,7 @@ const (
 	markOverridden          markKind = 'o'
 	markOverriddenWithin    markKind = 'w'
 	markExistenceOverridden markKind = 'e'
+	markGuardedAdd          markKind = 'g'
 )
 
 // FieldMark names one of a record's marks.

@@ -6,6 +6,7 @@ import (
 	"tidewell.dev/homeport/internal/core/shard/keyspace"
 	"tidewell.dev/homeport/internal/core/shard/ledger"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
+	"tidewell.dev/homeport/internal/release"
 )
 
 // A replay or a retry comes late in its tenant's order, but stands for a write that a client made earlier. A stranded
@@ -106,7 +107,7 @@ func (j Judging) behind(seq uint64) uint64 {
 func (s *Source) ReplacedByReplay(
 	item *shardpb.Item, w *shardpb.Entry, records [][]byte,
 ) (seq uint64, under *shardpb.Beneath) {
-	under = &shardpb.Beneath{}
+	under = &shardpb.Beneath{OverridesMarked: s.Allows(release.EveryOverrideMarked)}
 	j := s.Judging(s.Original(item), s.WatchOf(w.Tenant))
 	edited := s.EditedBy(w)
 	for i, op := range w.Ops {

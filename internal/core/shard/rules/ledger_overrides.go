@@ -1,7 +1,10 @@
 package rules
 
 import (
+	"bytes"
 	"slices"
+
+	"github.com/zeebo/xxh3"
 
 	"tidewell.dev/homeport/internal/core/shard/keyspace"
 	"tidewell.dev/homeport/internal/core/shard/ledger"
@@ -11,17 +14,23 @@ import (
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
-// A condition keeps an add from counting twice only while its record tells what has happened. Say West has cancelled an
-// order and restocked. If force then makes East's stranded "packed", the order no longer tells of the restock, and East's
-// "cancel if packed" would restock again.
+// A guard keeps an add from counting twice only while its record tells what has happened. Say West has cancelled an
+// order and restocked. If East's stranded "packed" is then replayed, the order no longer tells of the restock, and
+// East's "cancel if packed" would restock again. So there is one rule:
 //
-// A replay *overrides* if it puts, deletes or merges into a record that is not as its write found it, or if one of its
-// conditions rests on an override. It then leaves marks (ledger_marks.go) on all that it puts, deletes and merges. A condition
-// that looks at such a mark does not hold for an earlier stranded commit that has an add, whatever has been written
-// since. An add overrides nothing, because it is worked out on the record as it is.
+//	No guard of a stranded commit with an add holds on what a replay wrote over something that its write never saw.
+//
+// A guard is any condition: a check, an `if`, an ETag, a `*`, a min or a max. A replay *overrides* a record unless that
+// is just as its write found it, whatever the fields, the branch or the force. It then marks what it writes there
+// (ledger_marks.go), and a mark stays whatever is written later.
+//
+// What a commit puts, deletes and merges may follow from anything that it read. So if it overrides one such record, or
+// if one of its guards looks at a mark, it overrides them all. An add follows from nothing: it is worked out on the
+// number as it is. It spoils no other record, and what it has brought may be taken away again under a min or a max.
 
-var errRestsOnOverride = edit.Failf(pb.ReasonIf, "has had an earlier stranded write made again, perhaps over other contents than it found, "+
-	"so this write's condition cannot tell whether its add would count twice; send a commit in its place")
+var errRestsOnOverride = edit.Failf(pb.ReasonIf, "has had an earlier stranded write made again, perhaps over other "+
+	"contents than it found, so this write's guard cannot tell whether its add would count twice; "+
+	"send a commit in its place")
 
 // The marks of an override on a whole record. A put or a delete leaves the first two, and the third if it changes
 // whether the record exists.
@@ -31,8 +40,15 @@ var (
 	existenceOverridden = FieldMark{edit.Root, markExistenceOverridden}
 )
 
-// overridesMinded returns the marks that an operation's conditions look at.
-func overridesMinded(op *edit.Op) (marks []FieldMark) {
+// marksGuarded returns the marks that an operation's guards look at.
+func marksGuarded(op *edit.Op) []FieldMark {
+	marks := marksOfConditions(op)
+	op.Bounded(func(f edit.Field, _ bool) { marks = append(marks, FieldMark{f, markOverridden}) })
+	return Distinct(marks)
+}
+
+// marksOfConditions is marksGuarded for all but a min and a max.
+func marksOfConditions(op *edit.Op) (marks []FieldMark) {
 	if NamesETag(op.Op) {
 		marks = append(marks, somePartOverridden)
 	} else if op.IfMatch != nil || op.IfAbsent || op.Check {
@@ -47,142 +63,174 @@ func overridesMinded(op *edit.Op) (marks []FieldMark) {
 	return Distinct(marks)
 }
 
-// restsOnOverride reports whether an operation of the item has a condition on something that was overridden after the
-// item's branch left its tenant's order.
-func (j Judging) restsOnOverride(op *edit.Op) bool {
-	return slices.ContainsFunc(overridesMinded(op), func(m FieldMark) bool {
-		return j.markOf(j.item.Write.Tenant, op.Key, m).GetReplay() > j.fork
-	}) || predatesOverrideMarks(j.item) && j.restsOnRemake(op)
-}
-
-// predatesOverrideMarks reports whether an item was written below feature level 4, which is when writes began to name their
-// authors. Earlier items of its branch may then have overridden, and left no mark.
-func predatesOverrideMarks(item *shardpb.Item) bool { return item.Write.By == "" }
-
-// restsOnRemake reports whether a condition looks at anything that a replay has put, deleted or merged. An ETag matches
-// only the very document that it names (holdsRemakeOf), so it rests on nothing but the other records of its commit.
-func (j Judging) restsOnRemake(op *edit.Op) bool {
-	tenant := j.item.Write.Tenant
-	if NamesETag(op.Op) && j.lastReplayReachedBeyond(op.Key) {
-		return true
-	}
-	var writers []uint64
-	op.Compared(func(f edit.Field, last bool) {
-		writers = append(writers, WritersOf(j.markOf(tenant, op.Key, FieldMark{f, MarkMerged}))...)
-		if last {
-			writers = append(writers, WritersOf(j.markOf(tenant, op.Key, FieldMark{f, MarkPassed}))...)
-		}
-	})
-	if op.If != nil || !NamesETag(op.Op) && (op.IfMatch != nil || op.IfAbsent || op.Check) {
-		last := j.LastWrite(tenant, op.Key, j.Get(j.Record(tenant, op.Key)), j.deletesKnown)
-		writers = append(writers, j.OwnMark(tenant, op.Key, last).Base)
-	}
-	return slices.ContainsFunc(writers, func(seq uint64) bool { return j.replayedAt(seq) != nil })
-}
-
-// replayedAt returns the item that a write since the fork is the replay of, or nil. A client's retry overrides nothing.
-func (j Judging) replayedAt(seq uint64) *shardpb.Item {
-	if seq <= j.fork {
-		return nil
-	}
-	for _, item := range j.remadeBy(j.item.Write.Tenant, seq) {
-		if item.State == ledger.Replayed {
-			return item
-		}
-	}
-	return nil
-}
-
-// lastReplayReachedBeyond reports whether a record was last written by a replay that did more than add to some other.
-func (j Judging) lastReplayReachedBeyond(key string) bool {
-	tenant := j.item.Write.Tenant
-	outline := j.replayedAt(keyspace.ParseRecord(j.Get(j.Record(tenant, key))).Seq)
-	if outline == nil {
-		return false
-	}
-	item := outline.CloneVT()
-	j.LoadOps(item)
-	if item.Write.Asked == nil {
-		return slices.ContainsFunc(item.Write.Ops, func(op *pb.Op) bool { return op.Key != key })
-	}
-	return slices.ContainsFunc(j.parseAsked(item.Write).Ops, func(op edit.Op) bool { return op.Key != key && op.Add == nil })
-}
-
-// overrides reports whether the item's replay would override, given the stored record of each operation. It is taken to
-// if the item's undo is not at hand: that of a salvaged item is lost, and force does not read that of a large one.
-func (j Judging) overrides(records [][]byte) bool {
-	w := j.item.Write
-	if len(w.Undo.GetBefore()) != len(w.Ops) || len(records) != len(w.Ops) {
-		return true
-	}
-	edited := j.EditedBy(w)
-	for i, op := range w.Ops {
-		if j.overridesRecord(i, edited[op.Key], records[i]) {
-			return true
-		}
-	}
-	return w.Asked != nil && slices.ContainsFunc(j.parseAsked(w).Ops, func(op edit.Op) bool { return j.restsOnOverride(&op) })
-}
-
-// overridesRecord takes the record's edits, or nil if the item puts or deletes it.
-func (j Judging) overridesRecord(op int, edits *edit.Record, stored []byte) bool {
+// marksWritten returns those that an override leaves, given the record's edits, or nil for a put or a delete.
+func marksWritten(edits *edit.Record, changesExistence bool) (marks []FieldMark) {
 	switch {
-	case edits != nil && !Merges(edits):
-		return false
-	case edits != nil && !editsByETag(edits):
-		return j.judgeEdits(op, edits, stored) != NoConflict
-	case j.judgeRecord(op, stored) != NoConflict:
-		return true
-	case stored == nil || len(j.item.Write.Undo.Before[op]) == 0:
-		return stored != nil || len(j.item.Write.Undo.Before[op]) > 0
-	default: // The write before it has been made again, but an edit beneath that may not have been.
-		return !j.foundDocument(op, keyspace.ParseRecord(stored).Compressed)
+	case edits == nil && changesExistence:
+		return []FieldMark{recordOverridden, somePartOverridden, existenceOverridden}
+	case edits == nil:
+		return []FieldMark{recordOverridden, somePartOverridden}
 	}
-}
-
-// ReplayOverrides is overrides for any item. The replay of a stranded replay overrides if the client's own write would.
-func (s *Source) ReplayOverrides(item *shardpb.Item, records [][]byte) bool {
-	if !s.Allows(release.Rolling) {
-		return false
-	}
-	watch := s.WatchOf(item.Write.Tenant)
-	original := s.Original(item)
-	if original != item {
-		s.LoadParts(original)
-	}
-	return s.Judging(item, watch).overrides(records) || original != item && s.Judging(original, watch).overrides(records)
-}
-
-// MarksOfOverride returns those that a replay leaves, given the seq that it will have and the records that it replaces.
-func (s *Source) MarksOfOverride(w *shardpb.Entry, seq uint64, before [][]byte) (changes []*shardpb.MarkChange) {
-	edited := s.EditedBy(w)
-	for i, op := range w.Ops {
-		marks := []FieldMark{recordOverridden, somePartOverridden}
-		if r := edited[op.Key]; r != nil {
-			marks = fieldsOverridden(r)
-		} else if IsDelete(op) != (before[i] == nil) {
-			marks = append(marks, existenceOverridden)
-		}
-		for _, m := range marks {
-			name := m.Name(w.Tenant, op.Key)
-			changes = append(changes, &shardpb.MarkChange{Name: name, Was: s.MarkNamed(w.Tenant, name), Now: &shardpb.Mark{Replay: seq}})
-		}
-	}
-	return changes
-}
-
-// fieldsOverridden returns the marks for the fields that a record's merges set, and for those on the way there.
-func fieldsOverridden(r *edit.Record) (marks []FieldMark) {
-	for _, op := range r.Ops {
-		if !op.Sets() {
-			continue
-		}
+	for _, op := range edits.Ops {
 		op.Fields(func(f edit.Field, set bool) {
 			marks = append(marks, FieldMark{f, markOverriddenWithin})
-			if set {
+			if set && op.Sets() {
 				marks = append(marks, FieldMark{f, markOverridden})
 			}
 		})
 	}
 	return Distinct(marks)
+}
+
+// GuardsAdd reports whether a loaded write has an add, and any guard.
+func (s *Source) GuardsAdd(w *shardpb.Entry) bool {
+	if w.Asked == nil {
+		return false
+	}
+	commit := s.parseAsked(w)
+	guarded := func(op edit.Op) bool { return len(marksGuarded(&op)) > 0 }
+	return slices.ContainsFunc(commit.Records, Adds) && slices.ContainsFunc(commit.Ops, guarded)
+}
+
+// asFirstMade returns the judging of the client's own write, if the item is a stranded replay of that.
+func (j Judging) asFirstMade() Judging {
+	original := j.Original(j.item)
+	if original == j.item {
+		return j
+	}
+	return j.Judging(original, j.WatchOf(original.Write.Tenant))
+}
+
+// isMarked reports whether a record has got a mark since the item's branch left its tenant's order.
+func (j Judging) isMarked(key string, m FieldMark) bool {
+	return j.markOf(j.item.Write.Tenant, key, m).GetReplay() > j.fork
+}
+
+// restsOnOverride reports whether a guard of one of the item's operations looks at anything that was overridden.
+// Below the rule's level a leader still rehearses it, and proposes no replay that it refuses.
+func (j Judging) restsOnOverride(op *edit.Op) bool {
+	if !j.Allows(release.EveryOverrideMarked) {
+		refusedAtLevel4 := j.restsOnOverrideAtLevel4(op)
+		if refusedAtLevel4 || !j.Rehearsing {
+			return refusedAtLevel4
+		}
+	}
+	marks := marksGuarded(op)
+	if len(marks) == 0 {
+		return false
+	}
+	first := j.asFirstMade()
+	return slices.ContainsFunc(marks, func(m FieldMark) bool { return first.isMarked(op.Key, m) }) ||
+		first.restsOnUnmarked(op, marks)
+}
+
+// isAsFound reports whether an operation's record is just as the item's write found it: it has that document, and
+// nothing has written it since the fork but the writes before this one, each over what it had found in its turn.
+// Without the item's undo that cannot be told: a salvaged item's is lost, and force does not read a large one's.
+func (j Judging) isAsFound(op int, records [][]byte) bool {
+	w := j.item.Write
+	if len(w.Undo.GetBefore()) != len(w.Ops) || len(records) != len(w.Ops) {
+		return false
+	}
+	key, stored := w.Ops[op].Key, records[op]
+	existed := len(w.Undo.Before[op]) > 0
+	if existed != (stored != nil) || keyspace.IsStandIn(stored) || j.isMarked(key, somePartOverridden) {
+		return false
+	}
+	if existed && !j.foundDocument(op, keyspace.ParseRecord(stored).Compressed) {
+		return false
+	}
+	last := j.LastWrite(w.Tenant, key, stored, j.deletesKnown)
+	if last <= j.fork {
+		return true
+	}
+	return j.isOwnBranch(last) && j.judgeRecord(op, stored) == NoConflict && !j.mayHaveOverriddenUnmarked(last, key)
+}
+
+// isOwnBranch reports whether a write made again one that precedes the item in its branch.
+func (j Judging) isOwnBranch(seq uint64) bool {
+	return slices.ContainsFunc(j.remadeBy(j.item.Write.Tenant, seq), j.earlierInBranch)
+}
+
+// MarksOfReplay returns those that a loaded item's replay leaves, given its seq and the records that it replaces.
+func (s *Source) MarksOfReplay(item *shardpb.Item, seq uint64, before [][]byte) (changes []*shardpb.MarkChange) {
+	if !s.Allows(release.EveryOverrideMarked) {
+		return s.marksAtLevel4(item, seq, before)
+	}
+	w := item.Write
+	watch := s.WatchOf(w.Tenant)
+	first := s.Judging(item, watch).asFirstMade()
+	if first.item != item {
+		s.LoadParts(first.item)
+	}
+	edited := s.EditedBy(w)
+	overridden := make([]bool, len(w.Ops))
+	all := w.Asked != nil && slices.ContainsFunc(s.parseAsked(w).Ops, func(op edit.Op) bool {
+		return first.restsOnOverride(&op)
+	})
+	for i, op := range w.Ops {
+		overridden[i] = !first.isAsFound(i, before)
+		all = all || overridden[i] && !onlyAdds(edited[op.Key])
+	}
+	guardsAdd := s.GuardsAdd(w)
+	for i, op := range w.Ops {
+		var marks []FieldMark
+		if all || overridden[i] {
+			marks = marksWritten(edited[op.Key], IsDelete(op) != (before[i] == nil))
+		}
+		if guardsAdd {
+			marks = append(marks, guardedIn(ledger.BranchOf(first.item)))
+		}
+		for _, m := range marks {
+			change := s.marking(w.Tenant, op.Key, m, seq)
+			if change.Was.GetReplay() <= TakenOverAt(watch) { // A later one already counts for every branch.
+				changes = append(changes, change)
+			}
+		}
+	}
+	return changes
+}
+
+func (s *Source) marking(tenant, key string, m FieldMark, seq uint64) *shardpb.MarkChange {
+	name := m.Name(tenant, key)
+	return &shardpb.MarkChange{Name: name, Was: s.MarkNamed(tenant, name), Now: &shardpb.Mark{Replay: seq}}
+}
+
+func onlyAdds(edits *edit.Record) bool { return edits != nil && !Merges(edits) }
+
+// A later branch may follow the replays of an earlier one (ledger_order.go). But a "packed" that followed a replayed
+// cancellation would leave the order open with its goods restocked, for any client to cancel again. So the replay of a
+// guarded add marks its records, and to other branches it is a later write.
+
+// guardedIn is the mark of a branch's guarded adds.
+func guardedIn(branch []byte) FieldMark {
+	return FieldMark{edit.Field(xxh3.Hash(branch)), markGuardedAdd}
+}
+
+// isGuardedInOtherBranch reports whether a guarded add of another branch has been replayed on a record.
+func (j Judging) isGuardedInOtherBranch(key string) bool {
+	own := ledger.BranchOf(j.item)
+	return slices.ContainsFunc(j.WatchOf(j.item.Write.Tenant).Forks, func(f *shardpb.Fork) bool {
+		return !bytes.Equal(f.Branch, own) && j.isMarked(key, guardedIn(f.Branch))
+	})
+}
+
+// undoesGuardedAdd names a record in which the item's replay would overwrite what such an add has left.
+func (j Judging) undoesGuardedAdd(records [][]byte) (key string, undoes bool) {
+	w := j.item.Write
+	if !j.Allows(release.EveryOverrideMarked) || len(w.Ops) != len(records) || j.Original(j.item) != j.item {
+		return "", false
+	}
+	isForeign := func(seq uint64) bool { return seq > j.fork && !j.isOwnBranch(seq) }
+	for i, op := range w.Ops {
+		if !j.isGuardedInOtherBranch(op.Key) || j.isAsFound(i, records) {
+			continue
+		}
+		edits := j.EditedBy(w)[op.Key]
+		last := j.LastWrite(w.Tenant, op.Key, records[i], j.deletesKnown)
+		if edits == nil || Merges(edits) && slices.ContainsFunc(j.writesMet(w.Tenant, op.Key, last, edits), isForeign) {
+			return op.Key, true
+		}
+	}
+	return "", false
 }

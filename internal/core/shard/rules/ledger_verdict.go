@@ -109,6 +109,11 @@ func (s *Source) judgeWrite(item *shardpb.Item, now present) Verdict {
 	} else {
 		v, made.Before = s.judgeRecords(item, watch)
 	}
+	if v.Conflict == NoConflict {
+		if key, undoes := s.Judging(item, watch).undoesGuardedAdd(made.Before); undoes {
+			return Verdict{Conflict: ConflictWritten, record: key}
+		}
+	}
 	if v.Conflict == NoConflict && !tenant.HasRoomFor(Growth(made.Ops, made.Before).Bytes, now.DefaultQuota()) {
 		v.Conflict = ConflictQuota
 	}

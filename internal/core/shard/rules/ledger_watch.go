@@ -68,3 +68,11 @@ func forkOf(w *shardpb.Watch, item *shardpb.Item) (afterSeq uint64, complete boo
 func Overflowed(periods []*shardpb.WatchPeriod) bool {
 	return slices.ContainsFunc(periods, func(p *shardpb.WatchPeriod) bool { return p.Deletes > MostTombstones })
 }
+
+// TakenOverAt returns the seq of a watched tenant at the last takeover.
+func TakenOverAt(w *shardpb.Watch) uint64 {
+	if len(w.Periods) == 0 {
+		return 0
+	}
+	return w.Periods[len(w.Periods)-1].AfterSeq
+}

@@ -5752,9 +5752,11 @@ type Beneath struct {
 	// The highest seq among the writes that were no replays.
 	Seq uint64 `protobuf:"varint,1,opt,name=seq,proto3" json:"seq,omitempty"`
 	// The highest epoch among the items that the others made again.
-	Epoch         uint64 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Epoch uint64 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// The replay has marked all that it overrode. See rules/ledger_overrides.go.
+	OverridesMarked bool `protobuf:"varint,3,opt,name=overrides_marked,json=overridesMarked,proto3" json:"overrides_marked,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Beneath) Reset() {
@@ -5799,6 +5801,13 @@ func (x *Beneath) GetEpoch() uint64 {
 		return x.Epoch
 	}
 	return 0
+}
+
+func (x *Beneath) GetOverridesMarked() bool {
+	if x != nil {
+		return x.OverridesMarked
+	}
+	return false
 }
 
 // Item is a stranded write or creation in the ledger.
@@ -9455,10 +9464,11 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\breplaced\x18\x05 \x01(\x04R\breplaced\x122\n" +
 	"\abeneath\x18\xb4\x01 \x01(\v2\x17.homeport.shard.BeneathR\abeneath\x12\x14\n" +
 	"\x05order\x18\x06 \x01(\x06R\x05order\x12\x1c\n" +
-	"\tdisplaced\x18\a \x01(\bR\tdisplaced\"1\n" +
+	"\tdisplaced\x18\a \x01(\bR\tdisplaced\"\\\n" +
 	"\aBeneath\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x14\n" +
-	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"\xfd\a\n" +
+	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12)\n" +
+	"\x10overrides_marked\x18\x03 \x01(\bR\x0foverridesMarked\"\xfd\a\n" +
 	"\x04Item\x12+\n" +
 	"\x05write\x18\x01 \x01(\v2\x15.homeport.shard.EntryR\x05write\x12+\n" +
 	"\x06origin\x18\x02 \x01(\x0e2\x13.homeport.v1.RegionR\x06origin\x12\x16\n" +

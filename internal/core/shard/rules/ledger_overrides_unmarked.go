@@ -1,0 +1,98 @@
+package rules
+
+import (
+	"slices"
+
+	"tidewell.dev/homeport/internal/core/shard/ledger"
+	"tidewell.dev/homeport/internal/core/shard/shardpb"
+	"tidewell.dev/homeport/internal/edit"
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
+
+// Two kinds of write make a stranded one again and do not mark what they override (ledger_overrides.go): a client's
+// retry, which nobody knows for one when it is made, and a replay below the rule's feature level. Such a write counts
+// as an override unless its branch is all that has written its records since the fork.
+
+// restsOnUnmarked reports whether such a write may have overridden what a guard looks at.
+func (j Judging) restsOnUnmarked(op *edit.Op, guarded []FieldMark) bool {
+	tenant := j.item.Write.Tenant
+	writers := []uint64{j.ownMarkNow(op.Key).Base}
+	for _, m := range guarded {
+		for _, kind := range editsBehind[m.Kind] {
+			writers = append(writers, WritersOf(j.markOf(tenant, op.Key, FieldMark{m.Field, kind}))...)
+		}
+	}
+	// An ETag matches only the very document that it names (holdsRemakeOf).
+	belowLevel4 := func(seq uint64) bool {
+		item := j.replayedAt(seq)
+		return item != nil && !marksOverrides(item) && predatesOverrideMarks(item) && !NamesETag(op.Op)
+	}
+	overrode := func(seq uint64) bool { return j.mayHaveOverriddenUnmarked(seq, op.Key) }
+	return slices.ContainsFunc(writers, overrode) || slices.ContainsFunc(writers, belowLevel4)
+}
+
+// editsBehind gives the marks of the edits that would have left each mark of an override.
+var editsBehind = map[markKind][]markKind{
+	markOverridden:       {MarkMerged},
+	markOverriddenWithin: {MarkPassed, MarkAdded},
+}
+
+func marksOverrides(item *shardpb.Item) bool { return item.Beneath.GetOverridesMarked() }
+
+func (j Judging) ownMarkNow(key string) *shardpb.Mark {
+	tenant := j.item.Write.Tenant
+	return j.OwnMark(tenant, key, j.LastWrite(tenant, key, j.Get(j.Record(tenant, key)), j.deletesKnown))
+}
+
+// mayHaveOverriddenUnmarked reports whether the write at a seq is such a write, and counts as overriding a record.
+func (j Judging) mayHaveOverriddenUnmarked(seq uint64, key string) bool {
+	if seq <= j.fork {
+		return false
+	}
+	tenant := j.item.Write.Tenant
+	remade := j.remadeBy(tenant, seq)
+	if len(remade) == 0 || slices.ContainsFunc(remade, marksOverrides) {
+		return false
+	}
+	// A replay below the level may have followed those of an earlier branch, of which no sign is then left.
+	if j.replayedAt(seq) != nil && j.mayHaveEarlierBranch() || j.behind(seq) > j.fork {
+		return true
+	}
+	item := remade[0].CloneVT()
+	j.LoadOps(item)
+	if item.Write.Asked == nil {
+		return slices.ContainsFunc(item.Write.Ops, func(op *pb.Op) bool { return j.isGuardedInOtherBranch(op.Key) })
+	}
+	return slices.ContainsFunc(j.parseAsked(item.Write).Records, func(r *edit.Record) bool {
+		if r.Key != key && !slices.ContainsFunc(r.Ops, looksOrSets) {
+			return false
+		}
+		own := j.ownMarkNow(r.Key)
+		replaced := slices.ContainsFunc(r.Ops, (*edit.Op).Replaces)
+		return j.isGuardedInOtherBranch(r.Key) || !replaced && max(j.behind(own.Base), j.lastForeign(own)) > j.fork
+	})
+}
+
+func (j Judging) mayHaveEarlierBranch() bool {
+	watch := j.WatchOf(j.item.Write.Tenant)
+	own := FindFork(watch, j.item)
+	return slices.ContainsFunc(watch.Forks, func(f *shardpb.Fork) bool {
+		return f != own && f.Term <= j.item.Write.Term
+	})
+}
+
+// looksOrSets is false only for an add with no condition but its min and max.
+func looksOrSets(op *edit.Op) bool { return op.Add == nil || len(marksOfConditions(op)) > 0 }
+
+// replayedAt returns the item that a write since the fork is the replay of, or nil.
+func (j Judging) replayedAt(seq uint64) *shardpb.Item {
+	if seq <= j.fork {
+		return nil
+	}
+	for _, item := range j.remadeBy(j.item.Write.Tenant, seq) {
+		if item.State == ledger.Replayed {
+			return item
+		}
+	}
+	return nil
+}

@@ -1,0 +1,40 @@
+package mutants
+
+const (
+	overrideRules = "shard/rules/ledger_overrides.go"
+	unmarkedRules = "shard/rules/ledger_overrides_unmarked.go"
+)
+
+var smallHistories = inShard("TestNoOrderIsRestockedTwice")
+
+// overrideMutants are in the rule that a replay never makes a guard true again.
+var overrideMutants = []mutant{
+	oneEdit("overrides: take a min or a max for no guard",
+		overrideRules, "marks = append(marks, FieldMark{f, markOverridden}) })", "_ = f })", smallHistories),
+	oneEdit("overrides: spare the other records of a commit",
+		overrideRules, "if all || overridden[i] {", "if all && false || overridden[i] {", smallHistories),
+	oneEdit("overrides: leave an add unmarked",
+		overrideRules, "if all || overridden[i] {", "if all {", smallHistories),
+	oneEdit("overrides: take a put over an incomplete run of edits for none",
+		overrideRules, "if existed && !j.foundDocument(", "if false && !j.foundDocument(",
+		catcher{ledgerStories, "TestAPutOverAnIncompleteRunOfEditsMeetsNoLaterGuard"}),
+	oneEdit("overrides: pass none on through a guard",
+		overrideRules, "return first.restsOnOverride(&op)", "return false",
+		catcher{ledgerStories, "TestAnOverridePassesThroughTheConditionsThatRestOnIt"}),
+	oneEdit("overrides: judge a stranded replay by what the replay found",
+		overrideRules, "if original == j.item {", "if true {",
+		catcher{ledgerStories, "TestAnOverrideOutlastsATakeoverThatStrandsIt"}),
+	oneEdit("overrides: let a later branch reopen an order",
+		overrideRules, "if guardsAdd {", "if guardsAdd && false {",
+		catcher{ledgerStories, "TestALaterBranchReopensNoOrderWithoutForce"}),
+	oneEdit("overrides: trust a retry",
+		unmarkedRules, "if len(remade) == 0 ||", "if j.replayedAt(seq) == nil ||",
+		catcher{ledgerStories, "TestARetriedMergeMeetsNoIfOfALaterRestock"}),
+	oneEdit("overrides: trust a replay from before the upgrade was finished",
+		unmarkedRules, "return item.Beneath.GetOverridesMarked()", "return item.Beneath != nil", smallHistories),
+	oneEdit("overrides: propose a replay that was screened before another",
+		"shard/ledger.go", "if found.Doubtful && ", "if false && ",
+		catcher{ledgerStories, "TestTwoOperatorsAtOnceRestockOnce"}),
+}
+
+func init() { mutants = append(mutants, overrideMutants...) }
