@@ -8,3 +8,6 @@ const SealedIdentity = fifth
 // EveryOverrideMarked has a replay mark whatever it writes over a record that is not as its write found it, and has a
 // min and a max mind those marks.
 const EveryOverrideMarked = fifth
+
+// AbandonsOlderHalf has a survivor that passes its log's budget keep the newer entries for the change feed.
+const AbandonsOlderHalf = fifth

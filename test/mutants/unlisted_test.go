@@ -31,6 +31,9 @@ var unlistedMutants = []mutant{
 		"p.dateTheRest(p.send)", "p.send()", catcher{"test/stories/feed", "TestAFullPageKnowsItsLagWhateverTheCalendarsSay"}),
 	oneEdit("unlisted: let one tenant's snapshots take all the room", "shard/reads/snapshot_moments.go",
 		"return own == 0 ||", "return own >= 0 ||", catcher{"test/stories/ordering", "TestOneTenantsSnapshotsEndNoneOfAnothers"}),
+	oneEdit("unlisted: abandon a log to its very end", "shard/apply/retention.go",
+		"!c.Allows(release.AbandonsOlderHalf)", "c.Allows(release.AbandonsOlderHalf)",
+		catcher{"test/stories/feed", "TestAConsumerThatIsOneWriteBehindOutlastsTheAbandoningOfALog"}),
 }
 
 func init() { mutants = append(mutants, unlistedMutants...) }

@@ -118,6 +118,23 @@ func TestNoResetFollowsTheReseedOfOneRegion(t *testing.T) {
 	k.gets(East, "acme 1, acme 2")
 }
 
+func TestAConsumerThatIsOneWriteBehindOutlastsTheAbandoningOfALog(t *testing.T) {
+	c := NewCluster(t, WithOneLog, func(config *core.Config) { config.LogBudgetBytes = 1 << 20 })
+	c.Create("acme", East)
+	c.Strand("acme")
+	k := follow(c, &pb.ChangesRequest{FailOnGap: true})
+	k.drain(West)
+	for i := range 40 {
+		c.Must(West, Put("acme", "a", Noise(i, 100_000), ""))
+		c.Run(11 * time.Second)
+		k.gets(West, fmt.Sprint("acme ", i+1))
+	}
+	for s := range c.Leader(West, 0).Core.Replicas {
+		Equal(c, "that the log was abandoned", s.State().DeliveredBeforeAbandoning != nil, true)
+	}
+	c.BringBack(East)
+}
+
 func TestAConsumerKeepsUpWithASurvivorThatHasAbandonedItsLog(t *testing.T) {
 	c := NewCluster(t, func(config *core.Config) { config.LogBudgetBytes = 1000 })
 	c.Create("acme", East)
