@@ -7,11 +7,11 @@ import (
 	"tidewell.dev/homeport/test/harness"
 )
 
-// StartBeforeUpgrade starts a cluster whose nodes run this tree's binary, at the previous release's feature level. It is
-// for a test that only that level can set up, such as one that creates a tenant in a cut.
+// StartBeforeUpgrade starts a cluster whose nodes run this tree's binary, at the feature level of 0.3.0. It is for
+// a test that only that level can set up, such as one that creates a tenant in a cut.
 func StartBeforeUpgrade(t testing.TB, options local.Options) *harness.Cluster {
 	t.Helper()
-	installed, current := NewLink(t, Previous.Build(t)), harness.Binary(t)
+	installed, current := NewLink(t, Third.Build(t)), harness.Binary(t)
 	options.Binary = string(installed)
 	c := harness.Start(t, options)
 	installed.Install(t, current)
