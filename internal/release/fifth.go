@@ -11,3 +11,6 @@ const EveryOverrideMarked = fifth
 
 // AbandonsOlderHalf has a survivor that passes its log's budget keep the newer entries for the change feed.
 const AbandonsOlderHalf = fifth
+
+// UndoneByRestore has a restore name the writes that it undoes, and refuses their repeats.
+const UndoneByRestore = fifth

@@ -1596,6 +1596,8 @@ type Next struct {
 	Number uint64 `protobuf:"varint,3,opt,name=number,proto3" json:"number,omitempty"`
 	// For a restore, in place of all the above: every sequence of the tenant goes on above this, which comes from a date.
 	RestoresAbove uint64 `protobuf:"varint,4,opt,name=restores_above,json=restoresAbove,proto3" json:"restores_above,omitempty"`
+	// For a restore, in place of all the above: it is about to undo these writes, whose repeats are then refused.
+	RestoreUndoes *Seqs `protobuf:"bytes,5,opt,name=restore_undoes,json=restoreUndoes,proto3" json:"restore_undoes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1658,6 +1660,66 @@ func (x *Next) GetRestoresAbove() uint64 {
 	return 0
 }
 
+func (x *Next) GetRestoreUndoes() *Seqs {
+	if x != nil {
+		return x.RestoreUndoes
+	}
+	return nil
+}
+
+// Seqs are some writes of a tenant in a row, both ends included.
+type Seqs struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	First         uint64                 `protobuf:"varint,1,opt,name=first,proto3" json:"first,omitempty"`
+	Last          uint64                 `protobuf:"varint,2,opt,name=last,proto3" json:"last,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Seqs) Reset() {
+	*x = Seqs{}
+	mi := &file_homeportv1_data_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Seqs) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Seqs) ProtoMessage() {}
+
+func (x *Seqs) ProtoReflect() protoreflect.Message {
+	mi := &file_homeportv1_data_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Seqs.ProtoReflect.Descriptor instead.
+func (*Seqs) Descriptor() ([]byte, []int) {
+	return file_homeportv1_data_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *Seqs) GetFirst() uint64 {
+	if x != nil {
+		return x.First
+	}
+	return 0
+}
+
+func (x *Seqs) GetLast() uint64 {
+	if x != nil {
+		return x.Last
+	}
+	return 0
+}
+
 // Add changes a 64-bit integer in a document.
 type Add struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1673,7 +1735,7 @@ type Add struct {
 
 func (x *Add) Reset() {
 	*x = Add{}
-	mi := &file_homeportv1_data_proto_msgTypes[17]
+	mi := &file_homeportv1_data_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1685,7 +1747,7 @@ func (x *Add) String() string {
 func (*Add) ProtoMessage() {}
 
 func (x *Add) ProtoReflect() protoreflect.Message {
-	mi := &file_homeportv1_data_proto_msgTypes[17]
+	mi := &file_homeportv1_data_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1698,7 +1760,7 @@ func (x *Add) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Add.ProtoReflect.Descriptor instead.
 func (*Add) Descriptor() ([]byte, []int) {
-	return file_homeportv1_data_proto_rawDescGZIP(), []int{17}
+	return file_homeportv1_data_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Add) GetPath() string {
@@ -1739,7 +1801,7 @@ type OpResult struct {
 
 func (x *OpResult) Reset() {
 	*x = OpResult{}
-	mi := &file_homeportv1_data_proto_msgTypes[18]
+	mi := &file_homeportv1_data_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1751,7 +1813,7 @@ func (x *OpResult) String() string {
 func (*OpResult) ProtoMessage() {}
 
 func (x *OpResult) ProtoReflect() protoreflect.Message {
-	mi := &file_homeportv1_data_proto_msgTypes[18]
+	mi := &file_homeportv1_data_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1764,7 +1826,7 @@ func (x *OpResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpResult.ProtoReflect.Descriptor instead.
 func (*OpResult) Descriptor() ([]byte, []int) {
-	return file_homeportv1_data_proto_rawDescGZIP(), []int{18}
+	return file_homeportv1_data_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *OpResult) GetValue() int64 {
@@ -1795,7 +1857,7 @@ type CommitRequest struct {
 
 func (x *CommitRequest) Reset() {
 	*x = CommitRequest{}
-	mi := &file_homeportv1_data_proto_msgTypes[19]
+	mi := &file_homeportv1_data_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1807,7 +1869,7 @@ func (x *CommitRequest) String() string {
 func (*CommitRequest) ProtoMessage() {}
 
 func (x *CommitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_homeportv1_data_proto_msgTypes[19]
+	mi := &file_homeportv1_data_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1820,7 +1882,7 @@ func (x *CommitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitRequest.ProtoReflect.Descriptor instead.
 func (*CommitRequest) Descriptor() ([]byte, []int) {
-	return file_homeportv1_data_proto_rawDescGZIP(), []int{19}
+	return file_homeportv1_data_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *CommitRequest) GetTenant() string {
@@ -1890,7 +1952,7 @@ type CommitResponse struct {
 
 func (x *CommitResponse) Reset() {
 	*x = CommitResponse{}
-	mi := &file_homeportv1_data_proto_msgTypes[20]
+	mi := &file_homeportv1_data_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1902,7 +1964,7 @@ func (x *CommitResponse) String() string {
 func (*CommitResponse) ProtoMessage() {}
 
 func (x *CommitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_homeportv1_data_proto_msgTypes[20]
+	mi := &file_homeportv1_data_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1915,7 +1977,7 @@ func (x *CommitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitResponse.ProtoReflect.Descriptor instead.
 func (*CommitResponse) Descriptor() ([]byte, []int) {
-	return file_homeportv1_data_proto_rawDescGZIP(), []int{20}
+	return file_homeportv1_data_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *CommitResponse) GetToken() string {
@@ -1976,7 +2038,7 @@ type GetRequest struct {
 
 func (x *GetRequest) Reset() {
 	*x = GetRequest{}
-	mi := &file_homeportv1_data_proto_msgTypes[21]
+	mi := &file_homeportv1_data_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1988,7 +2050,7 @@ func (x *GetRequest) String() string {
 func (*GetRequest) ProtoMessage() {}
 
 func (x *GetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_homeportv1_data_proto_msgTypes[21]
+	mi := &file_homeportv1_data_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2001,7 +2063,7 @@ func (x *GetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRequest.ProtoReflect.Descriptor instead.
 func (*GetRequest) Descriptor() ([]byte, []int) {
-	return file_homeportv1_data_proto_rawDescGZIP(), []int{21}
+	return file_homeportv1_data_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *GetRequest) GetTenant() string {
@@ -2056,7 +2118,7 @@ type GetResponse struct {
 
 func (x *GetResponse) Reset() {
 	*x = GetResponse{}
-	mi := &file_homeportv1_data_proto_msgTypes[22]
+	mi := &file_homeportv1_data_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2068,7 +2130,7 @@ func (x *GetResponse) String() string {
 func (*GetResponse) ProtoMessage() {}
 
 func (x *GetResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_homeportv1_data_proto_msgTypes[22]
+	mi := &file_homeportv1_data_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2081,7 +2143,7 @@ func (x *GetResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetResponse.ProtoReflect.Descriptor instead.
 func (*GetResponse) Descriptor() ([]byte, []int) {
-	return file_homeportv1_data_proto_rawDescGZIP(), []int{22}
+	return file_homeportv1_data_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *GetResponse) GetValue() []byte {
@@ -2141,7 +2203,7 @@ type GetManyRequest struct {
 
 func (x *GetManyRequest) Reset() {
 	*x = GetManyRequest{}
-	mi := &file_homeportv1_data_proto_msgTypes[23]
+	mi := &file_homeportv1_data_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2153,7 +2215,7 @@ func (x *GetManyRequest) String() string {
 func (*GetManyRequest) ProtoMessage() {}
 
 func (x *GetManyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_homeportv1_data_proto_msgTypes[23]
+	mi := &file_homeportv1_data_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2166,7 +2228,7 @@ func (x *GetManyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetManyRequest.ProtoReflect.Descriptor instead.
 func (*GetManyRequest) Descriptor() ([]byte, []int) {
-	return file_homeportv1_data_proto_rawDescGZIP(), []int{23}
+	return file_homeportv1_data_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *GetManyRequest) GetTenant() string {
@@ -2220,7 +2282,7 @@ type GetManyResponse struct {
 
 func (x *GetManyResponse) Reset() {
 	*x = GetManyResponse{}
-	mi := &file_homeportv1_data_proto_msgTypes[24]
+	mi := &file_homeportv1_data_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2232,7 +2294,7 @@ func (x *GetManyResponse) String() string {
 func (*GetManyResponse) ProtoMessage() {}
 
 func (x *GetManyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_homeportv1_data_proto_msgTypes[24]
+	mi := &file_homeportv1_data_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2245,7 +2307,7 @@ func (x *GetManyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetManyResponse.ProtoReflect.Descriptor instead.
 func (*GetManyResponse) Descriptor() ([]byte, []int) {
-	return file_homeportv1_data_proto_rawDescGZIP(), []int{24}
+	return file_homeportv1_data_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *GetManyResponse) GetItems() []*Record {
@@ -2307,7 +2369,7 @@ type SnapshotRequest struct {
 
 func (x *SnapshotRequest) Reset() {
 	*x = SnapshotRequest{}
-	mi := &file_homeportv1_data_proto_msgTypes[25]
+	mi := &file_homeportv1_data_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2319,7 +2381,7 @@ func (x *SnapshotRequest) String() string {
 func (*SnapshotRequest) ProtoMessage() {}
 
 func (x *SnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_homeportv1_data_proto_msgTypes[25]
+	mi := &file_homeportv1_data_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2332,7 +2394,7 @@ func (x *SnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotRequest.ProtoReflect.Descriptor instead.
 func (*SnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_homeportv1_data_proto_rawDescGZIP(), []int{25}
+	return file_homeportv1_data_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *SnapshotRequest) GetTenant() string {
@@ -2412,7 +2474,7 @@ type SnapshotResponse struct {
 
 func (x *SnapshotResponse) Reset() {
 	*x = SnapshotResponse{}
-	mi := &file_homeportv1_data_proto_msgTypes[26]
+	mi := &file_homeportv1_data_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2424,7 +2486,7 @@ func (x *SnapshotResponse) String() string {
 func (*SnapshotResponse) ProtoMessage() {}
 
 func (x *SnapshotResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_homeportv1_data_proto_msgTypes[26]
+	mi := &file_homeportv1_data_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2437,7 +2499,7 @@ func (x *SnapshotResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotResponse.ProtoReflect.Descriptor instead.
 func (*SnapshotResponse) Descriptor() ([]byte, []int) {
-	return file_homeportv1_data_proto_rawDescGZIP(), []int{26}
+	return file_homeportv1_data_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *SnapshotResponse) GetOps() []*Op {
@@ -2525,7 +2587,7 @@ type ListRequest struct {
 
 func (x *ListRequest) Reset() {
 	*x = ListRequest{}
-	mi := &file_homeportv1_data_proto_msgTypes[27]
+	mi := &file_homeportv1_data_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2537,7 +2599,7 @@ func (x *ListRequest) String() string {
 func (*ListRequest) ProtoMessage() {}
 
 func (x *ListRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_homeportv1_data_proto_msgTypes[27]
+	mi := &file_homeportv1_data_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2550,7 +2612,7 @@ func (x *ListRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRequest.ProtoReflect.Descriptor instead.
 func (*ListRequest) Descriptor() ([]byte, []int) {
-	return file_homeportv1_data_proto_rawDescGZIP(), []int{27}
+	return file_homeportv1_data_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ListRequest) GetTenant() string {
@@ -2657,7 +2719,7 @@ type Record struct {
 
 func (x *Record) Reset() {
 	*x = Record{}
-	mi := &file_homeportv1_data_proto_msgTypes[28]
+	mi := &file_homeportv1_data_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2669,7 +2731,7 @@ func (x *Record) String() string {
 func (*Record) ProtoMessage() {}
 
 func (x *Record) ProtoReflect() protoreflect.Message {
-	mi := &file_homeportv1_data_proto_msgTypes[28]
+	mi := &file_homeportv1_data_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2682,7 +2744,7 @@ func (x *Record) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Record.ProtoReflect.Descriptor instead.
 func (*Record) Descriptor() ([]byte, []int) {
-	return file_homeportv1_data_proto_rawDescGZIP(), []int{28}
+	return file_homeportv1_data_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Record) GetKey() string {
@@ -2729,7 +2791,7 @@ type ListResponse struct {
 
 func (x *ListResponse) Reset() {
 	*x = ListResponse{}
-	mi := &file_homeportv1_data_proto_msgTypes[29]
+	mi := &file_homeportv1_data_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2741,7 +2803,7 @@ func (x *ListResponse) String() string {
 func (*ListResponse) ProtoMessage() {}
 
 func (x *ListResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_homeportv1_data_proto_msgTypes[29]
+	mi := &file_homeportv1_data_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2754,7 +2816,7 @@ func (x *ListResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListResponse.ProtoReflect.Descriptor instead.
 func (*ListResponse) Descriptor() ([]byte, []int) {
-	return file_homeportv1_data_proto_rawDescGZIP(), []int{29}
+	return file_homeportv1_data_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ListResponse) GetItems() []*Record {
@@ -2818,7 +2880,7 @@ type ReadLogRequest struct {
 
 func (x *ReadLogRequest) Reset() {
 	*x = ReadLogRequest{}
-	mi := &file_homeportv1_data_proto_msgTypes[30]
+	mi := &file_homeportv1_data_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2830,7 +2892,7 @@ func (x *ReadLogRequest) String() string {
 func (*ReadLogRequest) ProtoMessage() {}
 
 func (x *ReadLogRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_homeportv1_data_proto_msgTypes[30]
+	mi := &file_homeportv1_data_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2843,7 +2905,7 @@ func (x *ReadLogRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadLogRequest.ProtoReflect.Descriptor instead.
 func (*ReadLogRequest) Descriptor() ([]byte, []int) {
-	return file_homeportv1_data_proto_rawDescGZIP(), []int{30}
+	return file_homeportv1_data_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ReadLogRequest) GetOrigin() Region {
@@ -2903,7 +2965,7 @@ type ReadLogResponse struct {
 
 func (x *ReadLogResponse) Reset() {
 	*x = ReadLogResponse{}
-	mi := &file_homeportv1_data_proto_msgTypes[31]
+	mi := &file_homeportv1_data_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2915,7 +2977,7 @@ func (x *ReadLogResponse) String() string {
 func (*ReadLogResponse) ProtoMessage() {}
 
 func (x *ReadLogResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_homeportv1_data_proto_msgTypes[31]
+	mi := &file_homeportv1_data_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2928,7 +2990,7 @@ func (x *ReadLogResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadLogResponse.ProtoReflect.Descriptor instead.
 func (*ReadLogResponse) Descriptor() ([]byte, []int) {
-	return file_homeportv1_data_proto_rawDescGZIP(), []int{31}
+	return file_homeportv1_data_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ReadLogResponse) GetItems() []*LogEntry {
@@ -2988,7 +3050,7 @@ type LogEntry struct {
 
 func (x *LogEntry) Reset() {
 	*x = LogEntry{}
-	mi := &file_homeportv1_data_proto_msgTypes[32]
+	mi := &file_homeportv1_data_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3000,7 +3062,7 @@ func (x *LogEntry) String() string {
 func (*LogEntry) ProtoMessage() {}
 
 func (x *LogEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_homeportv1_data_proto_msgTypes[32]
+	mi := &file_homeportv1_data_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3013,7 +3075,7 @@ func (x *LogEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogEntry.ProtoReflect.Descriptor instead.
 func (*LogEntry) Descriptor() ([]byte, []int) {
-	return file_homeportv1_data_proto_rawDescGZIP(), []int{32}
+	return file_homeportv1_data_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *LogEntry) GetOffset() uint64 {
@@ -3115,7 +3177,7 @@ type RoutesRequest struct {
 
 func (x *RoutesRequest) Reset() {
 	*x = RoutesRequest{}
-	mi := &file_homeportv1_data_proto_msgTypes[33]
+	mi := &file_homeportv1_data_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3127,7 +3189,7 @@ func (x *RoutesRequest) String() string {
 func (*RoutesRequest) ProtoMessage() {}
 
 func (x *RoutesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_homeportv1_data_proto_msgTypes[33]
+	mi := &file_homeportv1_data_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3140,7 +3202,7 @@ func (x *RoutesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoutesRequest.ProtoReflect.Descriptor instead.
 func (*RoutesRequest) Descriptor() ([]byte, []int) {
-	return file_homeportv1_data_proto_rawDescGZIP(), []int{33}
+	return file_homeportv1_data_proto_rawDescGZIP(), []int{34}
 }
 
 // RoutesResponse says where this region keeps each shard. ShardOf maps a tenant to its shard.
@@ -3160,7 +3222,7 @@ type RoutesResponse struct {
 
 func (x *RoutesResponse) Reset() {
 	*x = RoutesResponse{}
-	mi := &file_homeportv1_data_proto_msgTypes[34]
+	mi := &file_homeportv1_data_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3172,7 +3234,7 @@ func (x *RoutesResponse) String() string {
 func (*RoutesResponse) ProtoMessage() {}
 
 func (x *RoutesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_homeportv1_data_proto_msgTypes[34]
+	mi := &file_homeportv1_data_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3185,7 +3247,7 @@ func (x *RoutesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoutesResponse.ProtoReflect.Descriptor instead.
 func (*RoutesResponse) Descriptor() ([]byte, []int) {
-	return file_homeportv1_data_proto_rawDescGZIP(), []int{34}
+	return file_homeportv1_data_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *RoutesResponse) GetRegion() Region {
@@ -3235,7 +3297,7 @@ type RouteNode struct {
 
 func (x *RouteNode) Reset() {
 	*x = RouteNode{}
-	mi := &file_homeportv1_data_proto_msgTypes[35]
+	mi := &file_homeportv1_data_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3247,7 +3309,7 @@ func (x *RouteNode) String() string {
 func (*RouteNode) ProtoMessage() {}
 
 func (x *RouteNode) ProtoReflect() protoreflect.Message {
-	mi := &file_homeportv1_data_proto_msgTypes[35]
+	mi := &file_homeportv1_data_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3260,7 +3322,7 @@ func (x *RouteNode) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RouteNode.ProtoReflect.Descriptor instead.
 func (*RouteNode) Descriptor() ([]byte, []int) {
-	return file_homeportv1_data_proto_rawDescGZIP(), []int{35}
+	return file_homeportv1_data_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *RouteNode) GetName() string {
@@ -3301,7 +3363,7 @@ type Route struct {
 
 func (x *Route) Reset() {
 	*x = Route{}
-	mi := &file_homeportv1_data_proto_msgTypes[36]
+	mi := &file_homeportv1_data_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3313,7 +3375,7 @@ func (x *Route) String() string {
 func (*Route) ProtoMessage() {}
 
 func (x *Route) ProtoReflect() protoreflect.Message {
-	mi := &file_homeportv1_data_proto_msgTypes[36]
+	mi := &file_homeportv1_data_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3326,7 +3388,7 @@ func (x *Route) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Route.ProtoReflect.Descriptor instead.
 func (*Route) Descriptor() ([]byte, []int) {
-	return file_homeportv1_data_proto_rawDescGZIP(), []int{36}
+	return file_homeportv1_data_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Route) GetCopies() []uint32 {
@@ -3476,12 +3538,16 @@ const file_homeportv1_data_proto_rawDesc = "" +
 	"\x02if\x18\b \x01(\fH\x01R\x02if\x88\x01\x01\x12%\n" +
 	"\x04next\x18\t \x01(\v2\x11.homeport.v1.NextR\x04nextB\v\n" +
 	"\t_if_matchB\x05\n" +
-	"\x03_if\"u\n" +
+	"\x03_if\"\xaf\x01\n" +
 	"\x04Next\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\tR\bsequence\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\tR\x04path\x12\x16\n" +
 	"\x06number\x18\x03 \x01(\x04R\x06number\x12%\n" +
-	"\x0erestores_above\x18\x04 \x01(\x04R\rrestoresAbove\"g\n" +
+	"\x0erestores_above\x18\x04 \x01(\x04R\rrestoresAbove\x128\n" +
+	"\x0erestore_undoes\x18\x05 \x01(\v2\x11.homeport.v1.SeqsR\rrestoreUndoes\"0\n" +
+	"\x04Seqs\x12\x14\n" +
+	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x12\n" +
+	"\x04last\x18\x02 \x01(\x04R\x04last\"g\n" +
 	"\x03Add\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x0e\n" +
 	"\x02by\x18\x02 \x01(\x12R\x02by\x12\x15\n" +
@@ -3675,7 +3741,7 @@ func file_homeportv1_data_proto_rawDescGZIP() []byte {
 }
 
 var file_homeportv1_data_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_homeportv1_data_proto_msgTypes = make([]protoimpl.MessageInfo, 37)
+var file_homeportv1_data_proto_msgTypes = make([]protoimpl.MessageInfo, 38)
 var file_homeportv1_data_proto_goTypes = []any{
 	(Region)(0),                  // 0: homeport.v1.Region
 	(Code)(0),                    // 1: homeport.v1.Code
@@ -3696,26 +3762,27 @@ var file_homeportv1_data_proto_goTypes = []any{
 	(*GetTenantRequest)(nil),     // 16: homeport.v1.GetTenantRequest
 	(*Op)(nil),                   // 17: homeport.v1.Op
 	(*Next)(nil),                 // 18: homeport.v1.Next
-	(*Add)(nil),                  // 19: homeport.v1.Add
-	(*OpResult)(nil),             // 20: homeport.v1.OpResult
-	(*CommitRequest)(nil),        // 21: homeport.v1.CommitRequest
-	(*CommitResponse)(nil),       // 22: homeport.v1.CommitResponse
-	(*GetRequest)(nil),           // 23: homeport.v1.GetRequest
-	(*GetResponse)(nil),          // 24: homeport.v1.GetResponse
-	(*GetManyRequest)(nil),       // 25: homeport.v1.GetManyRequest
-	(*GetManyResponse)(nil),      // 26: homeport.v1.GetManyResponse
-	(*SnapshotRequest)(nil),      // 27: homeport.v1.SnapshotRequest
-	(*SnapshotResponse)(nil),     // 28: homeport.v1.SnapshotResponse
-	(*ListRequest)(nil),          // 29: homeport.v1.ListRequest
-	(*Record)(nil),               // 30: homeport.v1.Record
-	(*ListResponse)(nil),         // 31: homeport.v1.ListResponse
-	(*ReadLogRequest)(nil),       // 32: homeport.v1.ReadLogRequest
-	(*ReadLogResponse)(nil),      // 33: homeport.v1.ReadLogResponse
-	(*LogEntry)(nil),             // 34: homeport.v1.LogEntry
-	(*RoutesRequest)(nil),        // 35: homeport.v1.RoutesRequest
-	(*RoutesResponse)(nil),       // 36: homeport.v1.RoutesResponse
-	(*RouteNode)(nil),            // 37: homeport.v1.RouteNode
-	(*Route)(nil),                // 38: homeport.v1.Route
+	(*Seqs)(nil),                 // 19: homeport.v1.Seqs
+	(*Add)(nil),                  // 20: homeport.v1.Add
+	(*OpResult)(nil),             // 21: homeport.v1.OpResult
+	(*CommitRequest)(nil),        // 22: homeport.v1.CommitRequest
+	(*CommitResponse)(nil),       // 23: homeport.v1.CommitResponse
+	(*GetRequest)(nil),           // 24: homeport.v1.GetRequest
+	(*GetResponse)(nil),          // 25: homeport.v1.GetResponse
+	(*GetManyRequest)(nil),       // 26: homeport.v1.GetManyRequest
+	(*GetManyResponse)(nil),      // 27: homeport.v1.GetManyResponse
+	(*SnapshotRequest)(nil),      // 28: homeport.v1.SnapshotRequest
+	(*SnapshotResponse)(nil),     // 29: homeport.v1.SnapshotResponse
+	(*ListRequest)(nil),          // 30: homeport.v1.ListRequest
+	(*Record)(nil),               // 31: homeport.v1.Record
+	(*ListResponse)(nil),         // 32: homeport.v1.ListResponse
+	(*ReadLogRequest)(nil),       // 33: homeport.v1.ReadLogRequest
+	(*ReadLogResponse)(nil),      // 34: homeport.v1.ReadLogResponse
+	(*LogEntry)(nil),             // 35: homeport.v1.LogEntry
+	(*RoutesRequest)(nil),        // 36: homeport.v1.RoutesRequest
+	(*RoutesResponse)(nil),       // 37: homeport.v1.RoutesResponse
+	(*RouteNode)(nil),            // 38: homeport.v1.RouteNode
+	(*Route)(nil),                // 39: homeport.v1.Route
 }
 var file_homeportv1_data_proto_depIdxs = []int32{
 	1,  // 0: homeport.v1.Error.code:type_name -> homeport.v1.Code
@@ -3734,26 +3801,27 @@ var file_homeportv1_data_proto_depIdxs = []int32{
 	0,  // 13: homeport.v1.CreateTenantRequest.home:type_name -> homeport.v1.Region
 	7,  // 14: homeport.v1.CreateTenantRequest.indexes:type_name -> homeport.v1.NamedIndex
 	4,  // 15: homeport.v1.CreateTenantResponse.tenant:type_name -> homeport.v1.Tenant
-	22, // 16: homeport.v1.CreateTenantResponse.made:type_name -> homeport.v1.CommitResponse
-	19, // 17: homeport.v1.Op.add:type_name -> homeport.v1.Add
+	23, // 16: homeport.v1.CreateTenantResponse.made:type_name -> homeport.v1.CommitResponse
+	20, // 17: homeport.v1.Op.add:type_name -> homeport.v1.Add
 	18, // 18: homeport.v1.Op.next:type_name -> homeport.v1.Next
-	17, // 19: homeport.v1.CommitRequest.ops:type_name -> homeport.v1.Op
-	20, // 20: homeport.v1.CommitResponse.results:type_name -> homeport.v1.OpResult
-	30, // 21: homeport.v1.GetManyResponse.items:type_name -> homeport.v1.Record
-	17, // 22: homeport.v1.SnapshotResponse.ops:type_name -> homeport.v1.Op
-	30, // 23: homeport.v1.ListResponse.items:type_name -> homeport.v1.Record
-	0,  // 24: homeport.v1.ReadLogRequest.origin:type_name -> homeport.v1.Region
-	34, // 25: homeport.v1.ReadLogResponse.items:type_name -> homeport.v1.LogEntry
-	17, // 26: homeport.v1.LogEntry.ops:type_name -> homeport.v1.Op
-	4,  // 27: homeport.v1.LogEntry.tenants:type_name -> homeport.v1.Tenant
-	0,  // 28: homeport.v1.RoutesResponse.region:type_name -> homeport.v1.Region
-	37, // 29: homeport.v1.RoutesResponse.nodes:type_name -> homeport.v1.RouteNode
-	38, // 30: homeport.v1.RoutesResponse.shards:type_name -> homeport.v1.Route
-	31, // [31:31] is the sub-list for method output_type
-	31, // [31:31] is the sub-list for method input_type
-	31, // [31:31] is the sub-list for extension type_name
-	31, // [31:31] is the sub-list for extension extendee
-	0,  // [0:31] is the sub-list for field type_name
+	19, // 19: homeport.v1.Next.restore_undoes:type_name -> homeport.v1.Seqs
+	17, // 20: homeport.v1.CommitRequest.ops:type_name -> homeport.v1.Op
+	21, // 21: homeport.v1.CommitResponse.results:type_name -> homeport.v1.OpResult
+	31, // 22: homeport.v1.GetManyResponse.items:type_name -> homeport.v1.Record
+	17, // 23: homeport.v1.SnapshotResponse.ops:type_name -> homeport.v1.Op
+	31, // 24: homeport.v1.ListResponse.items:type_name -> homeport.v1.Record
+	0,  // 25: homeport.v1.ReadLogRequest.origin:type_name -> homeport.v1.Region
+	35, // 26: homeport.v1.ReadLogResponse.items:type_name -> homeport.v1.LogEntry
+	17, // 27: homeport.v1.LogEntry.ops:type_name -> homeport.v1.Op
+	4,  // 28: homeport.v1.LogEntry.tenants:type_name -> homeport.v1.Tenant
+	0,  // 29: homeport.v1.RoutesResponse.region:type_name -> homeport.v1.Region
+	38, // 30: homeport.v1.RoutesResponse.nodes:type_name -> homeport.v1.RouteNode
+	39, // 31: homeport.v1.RoutesResponse.shards:type_name -> homeport.v1.Route
+	32, // [32:32] is the sub-list for method output_type
+	32, // [32:32] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_homeportv1_data_proto_init() }
@@ -3766,21 +3834,21 @@ func file_homeportv1_data_proto_init() {
 	file_homeportv1_data_proto_msgTypes[12].OneofWrappers = []any{}
 	file_homeportv1_data_proto_msgTypes[14].OneofWrappers = []any{}
 	file_homeportv1_data_proto_msgTypes[15].OneofWrappers = []any{}
-	file_homeportv1_data_proto_msgTypes[17].OneofWrappers = []any{}
 	file_homeportv1_data_proto_msgTypes[18].OneofWrappers = []any{}
 	file_homeportv1_data_proto_msgTypes[19].OneofWrappers = []any{}
-	file_homeportv1_data_proto_msgTypes[21].OneofWrappers = []any{}
-	file_homeportv1_data_proto_msgTypes[23].OneofWrappers = []any{}
-	file_homeportv1_data_proto_msgTypes[25].OneofWrappers = []any{}
-	file_homeportv1_data_proto_msgTypes[27].OneofWrappers = []any{}
-	file_homeportv1_data_proto_msgTypes[30].OneofWrappers = []any{}
+	file_homeportv1_data_proto_msgTypes[20].OneofWrappers = []any{}
+	file_homeportv1_data_proto_msgTypes[22].OneofWrappers = []any{}
+	file_homeportv1_data_proto_msgTypes[24].OneofWrappers = []any{}
+	file_homeportv1_data_proto_msgTypes[26].OneofWrappers = []any{}
+	file_homeportv1_data_proto_msgTypes[28].OneofWrappers = []any{}
+	file_homeportv1_data_proto_msgTypes[31].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_homeportv1_data_proto_rawDesc), len(file_homeportv1_data_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   37,
+			NumMessages:   38,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

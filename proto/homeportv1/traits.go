@@ -98,11 +98,13 @@ func (r *Request) Roles() Traits {
 	switch {
 	case r.GetCreateTenant().GetRestores(), slices.ContainsFunc(r.GetCommit().GetOps(), restoresNumbers):
 		return ForAdmins // Nothing brings an epoch or a number down again.
-	case r.GetChanges().GetForArchive():
+	case r.GetChanges().GetForArchive(), slices.ContainsFunc(r.GetCommit().GetOps(), namesUndoneWrites):
 		return ForApplications
 	}
 	return r.Traits() & (ForAnyone | ForTenant | ForApplications | ForReaders | ForAdmins | ForNodes)
 }
+
+func namesUndoneWrites(op *Op) bool { return op.GetNext().GetRestoreUndoes() != nil }
 
 // Tenant returns the tenant that a request names, or "" if it names none.
 func (r *Request) Tenant() string {
@@ -213,6 +215,9 @@ func listTraits(latest, snapshot bool, cursor string) Traits {
 // NewFeature returns the feature level that a request needs, and names what in it needs that. A node refuses the request
 // until the cluster is at that level. The level is zero for a request that every level allows.
 func (r *Request) NewFeature() (release.Level, string) {
+	if slices.ContainsFunc(r.GetCommit().GetOps(), namesUndoneWrites) {
+		return release.UndoneByRestore, "restore_undoes"
+	}
 	if feature := r.rollingFeature(); feature != "" {
 		return release.Rolling, feature
 	}

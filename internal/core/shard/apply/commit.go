@@ -7,6 +7,7 @@ import (
 	"tidewell.dev/homeport/internal/core/shard/keyspace"
 	"tidewell.dev/homeport/internal/core/shard/rules"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
+	"tidewell.dev/homeport/internal/release"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
@@ -52,6 +53,9 @@ func (cm *committer) commit(c *Change, r *pb.CommitRequest, fingerprint uint64, 
 		}
 		if first.Fingerprint != fingerprint {
 			return Refused(pb.Errorf(pb.Code_CODE_IDEMPOTENCY_MISMATCH, "this idempotency key was used for a different write; use a new key for each write"))
+		}
+		if c.Allows(release.UndoneByRestore) && c.isUndoneByRestore(r.Tenant, first) {
+			return Refused(errUndoneByRestore())
 		}
 		return cm.answer(c, r.Tenant, first)
 	}

@@ -41,6 +41,7 @@ func (c *Change) takeNumbers(w *rules.Working) (*shardpb.NumbersChange, *pb.Erro
 		name := op.Next.Sequence
 		if name == "" {
 			now.Shift = max(now.Shift, op.Next.RestoresAbove)
+			noteUndone(now, op.Next.RestoreUndoes)
 			continue
 		}
 		if counts[name] == nil {

@@ -4560,6 +4560,8 @@ type Numbers struct {
 	Delivered     uint64 `protobuf:"varint,8,opt,name=delivered,proto3" json:"delivered,omitempty"`
 	Awaited       uint64 `protobuf:"varint,9,opt,name=awaited,proto3" json:"awaited,omitempty"`
 	AwaitedOffset uint64 `protobuf:"varint,10,opt,name=awaited_offset,json=awaitedOffset,proto3" json:"awaited_offset,omitempty"`
+	// The writes that restores have undone, oldest restore first.
+	Undone        []*homeportv1.Seqs `protobuf:"bytes,11,rep,name=undone,proto3" json:"undone,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4662,6 +4664,13 @@ func (x *Numbers) GetAwaitedOffset() uint64 {
 		return x.AwaitedOffset
 	}
 	return 0
+}
+
+func (x *Numbers) GetUndone() []*homeportv1.Seqs {
+	if x != nil {
+		return x.Undone
+	}
+	return nil
 }
 
 // NumbersChange has a write's changes of the table of sequences, with what they replace.
@@ -9348,7 +9357,7 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\aresults\x18\x02 \x01(\fR\aresults\x12#\n" +
 	"\rnumbered_from\x18\x03 \x01(\x04R\fnumberedFrom\x12\x1f\n" +
 	"\vnumbered_at\x18\x04 \x01(\x04R\n" +
-	"numberedAt\"\xc0\x02\n" +
+	"numberedAt\"\xeb\x02\n" +
 	"\aNumbers\x12\x14\n" +
 	"\x05shift\x18\x01 \x01(\x04R\x05shift\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1f\n" +
@@ -9363,7 +9372,8 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\tdelivered\x18\b \x01(\x04R\tdelivered\x12\x18\n" +
 	"\aawaited\x18\t \x01(\x04R\aawaited\x12%\n" +
 	"\x0eawaited_offset\x18\n" +
-	" \x01(\x04R\rawaitedOffset\"\x9a\x01\n" +
+	" \x01(\x04R\rawaitedOffset\x12)\n" +
+	"\x06undone\x18\v \x03(\v2\x11.homeport.v1.SeqsR\x06undone\"\x9a\x01\n" +
 	"\rNumbersChange\x12)\n" +
 	"\x03was\x18\x01 \x01(\v2\x17.homeport.shard.NumbersR\x03was\x12)\n" +
 	"\x03now\x18\x02 \x01(\v2\x17.homeport.shard.NumbersR\x03now\x123\n" +
@@ -9921,9 +9931,10 @@ var file_internal_core_shard_shardpb_shard_proto_goTypes = []any{
 	(*homeportv1.Tenant)(nil),          // 96: homeport.v1.Tenant
 	(*homeportv1.Op)(nil),              // 97: homeport.v1.Op
 	(*homeportv1.LossWindow)(nil),      // 98: homeport.v1.LossWindow
-	(homeportv1.StrandedState)(0),      // 99: homeport.v1.StrandedState
-	(*homeportv1.Loss)(nil),            // 100: homeport.v1.Loss
-	(*homeportv1.IndexDefinition)(nil), // 101: homeport.v1.IndexDefinition
+	(*homeportv1.Seqs)(nil),            // 99: homeport.v1.Seqs
+	(homeportv1.StrandedState)(0),      // 100: homeport.v1.StrandedState
+	(*homeportv1.Loss)(nil),            // 101: homeport.v1.Loss
+	(*homeportv1.IndexDefinition)(nil), // 102: homeport.v1.IndexDefinition
 }
 var file_internal_core_shard_shardpb_shard_proto_depIdxs = []int32{
 	88,  // 0: homeport.shard.Command.commit:type_name -> homeport.v1.CommitRequest
@@ -10028,88 +10039,89 @@ var file_internal_core_shard_shardpb_shard_proto_depIdxs = []int32{
 	23,  // 99: homeport.shard.PurgeStep.step:type_name -> homeport.shard.Step
 	64,  // 100: homeport.shard.LogPurge.through:type_name -> homeport.shard.LogEnds
 	91,  // 101: homeport.shard.Numbers.last_origin:type_name -> homeport.v1.Region
-	40,  // 102: homeport.shard.NumbersChange.was:type_name -> homeport.shard.Numbers
-	40,  // 103: homeport.shard.NumbersChange.now:type_name -> homeport.shard.Numbers
-	42,  // 104: homeport.shard.NumbersChange.counts:type_name -> homeport.shard.CountChange
-	43,  // 105: homeport.shard.MarkChange.was:type_name -> homeport.shard.Mark
-	43,  // 106: homeport.shard.MarkChange.now:type_name -> homeport.shard.Mark
-	0,   // 107: homeport.shard.Setting.kind:type_name -> homeport.shard.Kind
-	47,  // 108: homeport.shard.Setting.decision:type_name -> homeport.shard.Decision
-	47,  // 109: homeport.shard.Setting.was:type_name -> homeport.shard.Decision
-	91,  // 110: homeport.shard.Decision.origin:type_name -> homeport.v1.Region
-	47,  // 111: homeport.shard.Decision.again:type_name -> homeport.shard.Decision
-	91,  // 112: homeport.shard.Decision.first_home:type_name -> homeport.v1.Region
-	91,  // 113: homeport.shard.Decision.home:type_name -> homeport.v1.Region
-	47,  // 114: homeport.shard.Decision.earlier:type_name -> homeport.shard.Decision
-	49,  // 115: homeport.shard.KeyList.stranded:type_name -> homeport.shard.FirstStranded
-	64,  // 116: homeport.shard.KeyList.through:type_name -> homeport.shard.LogEnds
-	64,  // 117: homeport.shard.KeyList.shared:type_name -> homeport.shard.LogEnds
-	91,  // 118: homeport.shard.Undo.last_origin:type_name -> homeport.v1.Region
-	91,  // 119: homeport.shard.Handover.home:type_name -> homeport.v1.Region
-	91,  // 120: homeport.shard.Handover.owner:type_name -> homeport.v1.Region
-	91,  // 121: homeport.shard.Handover.was_home:type_name -> homeport.v1.Region
-	91,  // 122: homeport.shard.Handover.was_owner:type_name -> homeport.v1.Region
-	99,  // 123: homeport.shard.Resolution.state:type_name -> homeport.v1.StrandedState
-	53,  // 124: homeport.shard.Resolution.beneath:type_name -> homeport.shard.Beneath
-	32,  // 125: homeport.shard.Item.write:type_name -> homeport.shard.Entry
-	91,  // 126: homeport.shard.Item.origin:type_name -> homeport.v1.Region
-	99,  // 127: homeport.shard.Item.state:type_name -> homeport.v1.StrandedState
-	53,  // 128: homeport.shard.Item.beneath:type_name -> homeport.shard.Beneath
-	95,  // 129: homeport.shard.Item.known:type_name -> homeport.ownership.ShardState
-	48,  // 130: homeport.shard.Item.keys:type_name -> homeport.shard.KeyList
-	91,  // 131: homeport.shard.Item.first_home:type_name -> homeport.v1.Region
-	55,  // 132: homeport.shard.Item.diverged:type_name -> homeport.shard.Diverged
-	99,  // 133: homeport.shard.ItemOutline.state:type_name -> homeport.v1.StrandedState
-	58,  // 134: homeport.shard.Watch.periods:type_name -> homeport.shard.WatchPeriod
-	59,  // 135: homeport.shard.Watch.forks:type_name -> homeport.shard.Fork
-	64,  // 136: homeport.shard.Fork.parted_at:type_name -> homeport.shard.LogEnds
-	95,  // 137: homeport.shard.State.shard_state:type_name -> homeport.ownership.ShardState
-	70,  // 138: homeport.shard.State.takeovers:type_name -> homeport.shard.TakeoverRecord
-	71,  // 139: homeport.shard.State.orders:type_name -> homeport.shard.OrderRecord
-	71,  // 140: homeport.shard.State.peer_orders:type_name -> homeport.shard.OrderRecord
-	73,  // 141: homeport.shard.State.losses:type_name -> homeport.shard.LossRecord
-	72,  // 142: homeport.shard.State.milestones:type_name -> homeport.shard.Milestone
-	69,  // 143: homeport.shard.State.held_generations:type_name -> homeport.shard.HeldGenerations
-	68,  // 144: homeport.shard.State.generation_ends:type_name -> homeport.shard.GenerationEnd
-	64,  // 145: homeport.shard.State.keys_due:type_name -> homeport.shard.LogEnds
-	64,  // 146: homeport.shard.State.keys_expiring:type_name -> homeport.shard.LogEnds
-	64,  // 147: homeport.shard.State.keys_expired:type_name -> homeport.shard.LogEnds
-	65,  // 148: homeport.shard.State.outbox_keys:type_name -> homeport.shard.KeyAges
-	65,  // 149: homeport.shard.State.inbox_keys:type_name -> homeport.shard.KeyAges
-	64,  // 150: homeport.shard.State.keys_unguarded:type_name -> homeport.shard.LogEnds
-	66,  // 151: homeport.shard.State.key_doubts:type_name -> homeport.shard.KeyDoubts
-	36,  // 152: homeport.shard.State.purges:type_name -> homeport.shard.Purge
-	38,  // 153: homeport.shard.State.log_purges:type_name -> homeport.shard.LogPurge
-	38,  // 154: homeport.shard.State.logs_purged:type_name -> homeport.shard.LogPurge
-	38,  // 155: homeport.shard.State.blanking:type_name -> homeport.shard.LogPurge
-	64,  // 156: homeport.shard.State.blanked:type_name -> homeport.shard.LogEnds
-	98,  // 157: homeport.shard.State.loss:type_name -> homeport.v1.LossWindow
-	14,  // 158: homeport.shard.State.backlog:type_name -> homeport.shard.Backlog
-	63,  // 159: homeport.shard.State.replay:type_name -> homeport.shard.Replay
-	25,  // 160: homeport.shard.State.lost_entries:type_name -> homeport.shard.LostEntries
-	62,  // 161: homeport.shard.State.leftovers:type_name -> homeport.shard.Leftover
-	64,  // 162: homeport.shard.Leftover.dropped:type_name -> homeport.shard.LogEnds
-	67,  // 163: homeport.shard.KeyAges.brackets:type_name -> homeport.shard.KeyBracket
-	64,  // 164: homeport.shard.KeyDoubts.through:type_name -> homeport.shard.LogEnds
-	64,  // 165: homeport.shard.GenerationEnd.logs:type_name -> homeport.shard.LogEnds
-	98,  // 166: homeport.shard.TakeoverRecord.loss:type_name -> homeport.v1.LossWindow
-	77,  // 167: homeport.shard.TakeoverRecord.claim_rule:type_name -> homeport.shard.ClaimRule
-	100, // 168: homeport.shard.LossRecord.loss:type_name -> homeport.v1.Loss
-	73,  // 169: homeport.shard.Losses.records:type_name -> homeport.shard.LossRecord
-	101, // 170: homeport.shard.SetIndex.definition:type_name -> homeport.v1.IndexDefinition
-	80,  // 171: homeport.shard.SetIndex.step:type_name -> homeport.shard.IndexStep
-	86,  // 172: homeport.shard.Expire.rows:type_name -> homeport.shard.IndexRow
-	83,  // 173: homeport.shard.Indexes.all:type_name -> homeport.shard.Index
-	101, // 174: homeport.shard.Index.definition:type_name -> homeport.v1.IndexDefinition
-	83,  // 175: homeport.shard.Indexing.was:type_name -> homeport.shard.Index
-	83,  // 176: homeport.shard.Indexing.now:type_name -> homeport.shard.Index
-	86,  // 177: homeport.shard.IndexRows.removed:type_name -> homeport.shard.IndexRow
-	86,  // 178: homeport.shard.IndexRows.added:type_name -> homeport.shard.IndexRow
-	179, // [179:179] is the sub-list for method output_type
-	179, // [179:179] is the sub-list for method input_type
-	179, // [179:179] is the sub-list for extension type_name
-	179, // [179:179] is the sub-list for extension extendee
-	0,   // [0:179] is the sub-list for field type_name
+	99,  // 102: homeport.shard.Numbers.undone:type_name -> homeport.v1.Seqs
+	40,  // 103: homeport.shard.NumbersChange.was:type_name -> homeport.shard.Numbers
+	40,  // 104: homeport.shard.NumbersChange.now:type_name -> homeport.shard.Numbers
+	42,  // 105: homeport.shard.NumbersChange.counts:type_name -> homeport.shard.CountChange
+	43,  // 106: homeport.shard.MarkChange.was:type_name -> homeport.shard.Mark
+	43,  // 107: homeport.shard.MarkChange.now:type_name -> homeport.shard.Mark
+	0,   // 108: homeport.shard.Setting.kind:type_name -> homeport.shard.Kind
+	47,  // 109: homeport.shard.Setting.decision:type_name -> homeport.shard.Decision
+	47,  // 110: homeport.shard.Setting.was:type_name -> homeport.shard.Decision
+	91,  // 111: homeport.shard.Decision.origin:type_name -> homeport.v1.Region
+	47,  // 112: homeport.shard.Decision.again:type_name -> homeport.shard.Decision
+	91,  // 113: homeport.shard.Decision.first_home:type_name -> homeport.v1.Region
+	91,  // 114: homeport.shard.Decision.home:type_name -> homeport.v1.Region
+	47,  // 115: homeport.shard.Decision.earlier:type_name -> homeport.shard.Decision
+	49,  // 116: homeport.shard.KeyList.stranded:type_name -> homeport.shard.FirstStranded
+	64,  // 117: homeport.shard.KeyList.through:type_name -> homeport.shard.LogEnds
+	64,  // 118: homeport.shard.KeyList.shared:type_name -> homeport.shard.LogEnds
+	91,  // 119: homeport.shard.Undo.last_origin:type_name -> homeport.v1.Region
+	91,  // 120: homeport.shard.Handover.home:type_name -> homeport.v1.Region
+	91,  // 121: homeport.shard.Handover.owner:type_name -> homeport.v1.Region
+	91,  // 122: homeport.shard.Handover.was_home:type_name -> homeport.v1.Region
+	91,  // 123: homeport.shard.Handover.was_owner:type_name -> homeport.v1.Region
+	100, // 124: homeport.shard.Resolution.state:type_name -> homeport.v1.StrandedState
+	53,  // 125: homeport.shard.Resolution.beneath:type_name -> homeport.shard.Beneath
+	32,  // 126: homeport.shard.Item.write:type_name -> homeport.shard.Entry
+	91,  // 127: homeport.shard.Item.origin:type_name -> homeport.v1.Region
+	100, // 128: homeport.shard.Item.state:type_name -> homeport.v1.StrandedState
+	53,  // 129: homeport.shard.Item.beneath:type_name -> homeport.shard.Beneath
+	95,  // 130: homeport.shard.Item.known:type_name -> homeport.ownership.ShardState
+	48,  // 131: homeport.shard.Item.keys:type_name -> homeport.shard.KeyList
+	91,  // 132: homeport.shard.Item.first_home:type_name -> homeport.v1.Region
+	55,  // 133: homeport.shard.Item.diverged:type_name -> homeport.shard.Diverged
+	100, // 134: homeport.shard.ItemOutline.state:type_name -> homeport.v1.StrandedState
+	58,  // 135: homeport.shard.Watch.periods:type_name -> homeport.shard.WatchPeriod
+	59,  // 136: homeport.shard.Watch.forks:type_name -> homeport.shard.Fork
+	64,  // 137: homeport.shard.Fork.parted_at:type_name -> homeport.shard.LogEnds
+	95,  // 138: homeport.shard.State.shard_state:type_name -> homeport.ownership.ShardState
+	70,  // 139: homeport.shard.State.takeovers:type_name -> homeport.shard.TakeoverRecord
+	71,  // 140: homeport.shard.State.orders:type_name -> homeport.shard.OrderRecord
+	71,  // 141: homeport.shard.State.peer_orders:type_name -> homeport.shard.OrderRecord
+	73,  // 142: homeport.shard.State.losses:type_name -> homeport.shard.LossRecord
+	72,  // 143: homeport.shard.State.milestones:type_name -> homeport.shard.Milestone
+	69,  // 144: homeport.shard.State.held_generations:type_name -> homeport.shard.HeldGenerations
+	68,  // 145: homeport.shard.State.generation_ends:type_name -> homeport.shard.GenerationEnd
+	64,  // 146: homeport.shard.State.keys_due:type_name -> homeport.shard.LogEnds
+	64,  // 147: homeport.shard.State.keys_expiring:type_name -> homeport.shard.LogEnds
+	64,  // 148: homeport.shard.State.keys_expired:type_name -> homeport.shard.LogEnds
+	65,  // 149: homeport.shard.State.outbox_keys:type_name -> homeport.shard.KeyAges
+	65,  // 150: homeport.shard.State.inbox_keys:type_name -> homeport.shard.KeyAges
+	64,  // 151: homeport.shard.State.keys_unguarded:type_name -> homeport.shard.LogEnds
+	66,  // 152: homeport.shard.State.key_doubts:type_name -> homeport.shard.KeyDoubts
+	36,  // 153: homeport.shard.State.purges:type_name -> homeport.shard.Purge
+	38,  // 154: homeport.shard.State.log_purges:type_name -> homeport.shard.LogPurge
+	38,  // 155: homeport.shard.State.logs_purged:type_name -> homeport.shard.LogPurge
+	38,  // 156: homeport.shard.State.blanking:type_name -> homeport.shard.LogPurge
+	64,  // 157: homeport.shard.State.blanked:type_name -> homeport.shard.LogEnds
+	98,  // 158: homeport.shard.State.loss:type_name -> homeport.v1.LossWindow
+	14,  // 159: homeport.shard.State.backlog:type_name -> homeport.shard.Backlog
+	63,  // 160: homeport.shard.State.replay:type_name -> homeport.shard.Replay
+	25,  // 161: homeport.shard.State.lost_entries:type_name -> homeport.shard.LostEntries
+	62,  // 162: homeport.shard.State.leftovers:type_name -> homeport.shard.Leftover
+	64,  // 163: homeport.shard.Leftover.dropped:type_name -> homeport.shard.LogEnds
+	67,  // 164: homeport.shard.KeyAges.brackets:type_name -> homeport.shard.KeyBracket
+	64,  // 165: homeport.shard.KeyDoubts.through:type_name -> homeport.shard.LogEnds
+	64,  // 166: homeport.shard.GenerationEnd.logs:type_name -> homeport.shard.LogEnds
+	98,  // 167: homeport.shard.TakeoverRecord.loss:type_name -> homeport.v1.LossWindow
+	77,  // 168: homeport.shard.TakeoverRecord.claim_rule:type_name -> homeport.shard.ClaimRule
+	101, // 169: homeport.shard.LossRecord.loss:type_name -> homeport.v1.Loss
+	73,  // 170: homeport.shard.Losses.records:type_name -> homeport.shard.LossRecord
+	102, // 171: homeport.shard.SetIndex.definition:type_name -> homeport.v1.IndexDefinition
+	80,  // 172: homeport.shard.SetIndex.step:type_name -> homeport.shard.IndexStep
+	86,  // 173: homeport.shard.Expire.rows:type_name -> homeport.shard.IndexRow
+	83,  // 174: homeport.shard.Indexes.all:type_name -> homeport.shard.Index
+	102, // 175: homeport.shard.Index.definition:type_name -> homeport.v1.IndexDefinition
+	83,  // 176: homeport.shard.Indexing.was:type_name -> homeport.shard.Index
+	83,  // 177: homeport.shard.Indexing.now:type_name -> homeport.shard.Index
+	86,  // 178: homeport.shard.IndexRows.removed:type_name -> homeport.shard.IndexRow
+	86,  // 179: homeport.shard.IndexRows.added:type_name -> homeport.shard.IndexRow
+	180, // [180:180] is the sub-list for method output_type
+	180, // [180:180] is the sub-list for method input_type
+	180, // [180:180] is the sub-list for extension type_name
+	180, // [180:180] is the sub-list for extension extendee
+	0,   // [0:180] is the sub-list for field type_name
 }
 
 func init() { file_internal_core_shard_shardpb_shard_proto_init() }

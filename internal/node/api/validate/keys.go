@@ -49,6 +49,9 @@ func validTarget(op *pb.Op) *pb.Error {
 		return validKey("a key", op.Key)
 	case next.Number != 0:
 		return Invalid("a next cannot choose its number")
+	case next.RestoreUndoes != nil:
+		alone := next.Sequence == "" && next.RestoresAbove == 0 && op.Key == ""
+		return That(alone && next.RestoreUndoes.First <= next.RestoreUndoes.Last, "only a restore sets restore_undoes")
 	case next.RestoresAbove != 0:
 		fromDate := next.RestoresAbove > generation.Epochs(1) && next.RestoresAbove < limits.HighestNumber
 		return That(fromDate && next.Sequence == "" && op.Key == "", "only a restore sets restores_above")
