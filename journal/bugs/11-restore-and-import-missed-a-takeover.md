@@ -12,6 +12,8 @@ If the failover term rises meanwhile, all are presented again.
 
 **Cost.** One or two quorum reads for each tenant at the end, 256 tenants at a time, and a few tokens of memory for each.
 
-**Not chosen.** Making every commit `both` would need no check, but then nothing could be restored during a cut. So a takeover after the command has ended can still strand its writes. They go to the ledger, like any others.
+**Not chosen.** Making every commit `both` would need no check, but then nothing could be restored during a cut.
+
+**Later.** A takeover after the command had ended could still strand part of its work, and leave a tenant half restored. The command now ends only once the other region has each tenant's last write and its quota, or the owner has taken that region over (`awaitCrossing`). In a cut it does the work, waits as long as a takeover may take, and fails. That costs one more read for each tenant. `restore-in-a-cut.txtar` had asserted the success.
 
 **Found by** an independent review of `cd3f5b49`.

@@ -321,3 +321,23 @@ func TestTheToolsTellWhatADeposedRegionHasFromWhatIsInForce(t *testing.T) {
 		t.Errorf("East may have deleted a tenant, and the restore returned %+v and %v", totals, err)
 	}
 }
+
+func TestABackupHasTheIndexesOfItsRecordsMoment(t *testing.T) {
+	t.Parallel()
+	c := harness.Start(t, local.Options{Shards: 1, RTT: time.Millisecond})
+	var changed error
+	tools := interrupted(t, c, func() {
+		other := c.Client()
+		changed = other.DeleteIndex(t.Context(), "shop", "until")
+		_, err := other.Put(t.Context(), "shop", "order", []byte(`{"until":1}`))
+		changed = errors.Join(changed, err)
+	})
+	homeport(t, c, "index", "create", "shop", "until", "--field", "/until", "--expire")
+	var exported strings.Builder
+	_, err := tools.Export(t.Context(), &exported, nil)
+	c.Must(errors.Join(err, changed))
+	_, shop, _ := strings.Cut(exported.String(), `"shop"`)
+	if strings.Contains(shop, "expire") || !strings.Contains(shop, "order") {
+		t.Errorf("the index was deleted before the order was put, and the export has %s", shop)
+	}
+}

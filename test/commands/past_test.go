@@ -293,7 +293,7 @@ func (s *shopping) read(dir string, l *life, at int64) {
 	l.check(s.t, at, seq, records)
 }
 
-// followTheRunbook takes the steps of docs/runbooks/bad-deploy.md.
+// followTheRunbook finds when the damage began, and puts a tenant back whole, as docs/runbooks/bad-deploy.md says.
 func followTheRunbook(t *testing.T, c *harness.Cluster, dir string) {
 	homeport(t, c, "tenant", "create", "acme", "--home", "east")
 	homeport(t, c, "put", "acme", "order-1", `{"crates":1}`)
@@ -322,7 +322,7 @@ func followTheRunbook(t *testing.T, c *harness.Cluster, dir string) {
 	if said := string(homeport(t, c, "restore", dir, "--at", before, "--yes")); !strings.Contains(said, "acme as of seq 2\n") {
 		t.Errorf("the restore said:\n%s", said)
 	}
-	if mended := homeport(t, c, "export", "acme"); !bytes.Equal(mended, bytes.Replace(good, []byte(`"seq":2`), []byte(`"seq":5`), 1)) {
+	if mended := homeport(t, c, "export", "acme"); !bytes.Equal(mended, bytes.Replace(good, []byte(`"seq":2`), []byte(`"seq":6`), 1)) {
 		t.Errorf("the tenant is\n%s, and was\n%s", mended, good)
 	}
 

@@ -9,7 +9,7 @@ var archiveMutants = []mutant{
 	},
 	{
 		"archive: confirm no quota",
-		[]edit{{"../operate/archive/owner.go", "set && err == nil", "set && false"}},
+		[]edit{{"../operate/archive/owner.go", "case !quotaIsSet(t):", "case false:"}},
 		catcher{"test/commands", "TestARestoreNoticesWhatChangedAfterItWasPlanned"},
 	},
 	{

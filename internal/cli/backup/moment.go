@@ -17,8 +17,9 @@ import (
 // source is what a restore reads: a backup's file, or one that was made from an archive.
 type source struct {
 	file *os.File
-	// moment is nil for a backup's file.
+	// moment is nil for a backup's file. It was read from the folder dir.
 	moment *past.Moment
+	dir    string
 }
 
 func (f *restoreFlags) open(s *session.Session, path string) (source, error) {
@@ -62,7 +63,16 @@ func (f *restoreFlags) openArchive(s *session.Session, dir string) (source, erro
 		_, kept := moment.Seqs[tenant]
 		return !kept
 	})
-	return source{file, moment}, nil
+	return source{file, moment, dir}, nil
+}
+
+// checkArchive reads all of the folder, in a dry run of every tenant at its end.
+func (f *restoreFlags) checkArchive(s *session.Session, src source) error {
+	if src.moment == nil || f.at != "end" || len(f.tenants) > 0 {
+		return nil
+	}
+	s.Note("Checking every file of %s.", src.dir)
+	return past.Verify(s.Ctx, src.dir)
 }
 
 func parseAt(text string, a *past.Archive) (time.Time, error) {

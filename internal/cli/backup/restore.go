@@ -27,10 +27,11 @@ type restoreFlags struct {
 func RestoreCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "restore FILE|DIR",
-		Short: "Make tenants' records what they are in a backup, or were at a time in an archive",
+		Short: "Make tenants what they are in a backup, or were at a time in an archive",
 		Long: `Checks the whole file, says what it will do, and asks. Then it puts the records that differ and deletes
-those made since, as new writes that replicate like any others. No epoch goes back: a tenant keeps the
-one it has, and a missing tenant is created above the backup's.
+those made since, as new writes that replicate like any others. Each tenant gets the saved indexes and
+quota, and loses any others. No epoch goes back: a tenant keeps the one it has, and a missing tenant is
+created far above the backup's.
 
 A tenant is restored in several commits, so stop its writers first. It is safe to repeat. To fetch a
 few records back, restore the tenant under another name with --as, and copy them.
@@ -75,7 +76,8 @@ func (f *restoreFlags) run(s *session.Session, path string) error {
 	if err != nil {
 		return fmt.Errorf("nothing was changed: %w", err)
 	}
-	plan, err := f.plan(s, backup)
+	backup.ExactTime = src.moment != nil
+	plan, outlook, err := f.plan(s, backup)
 	if err != nil {
 		return err
 	}
@@ -85,55 +87,74 @@ func (f *restoreFlags) run(s *session.Session, path string) error {
 	}
 	described := describeRestore(src, backup, plan.Targets, planned)
 	leftOut := errors.Join(append(plan.Refused, unusable(backup), src.leftOut())...)
+	described += describeNotes(outlook.Notes)
+	if f.as != "" {
+		described += "\nThe copy is a tenant like any other, so the change feed's consumers will get its records."
+	}
 	if f.dryRun {
+		planned.Notes = outlook.Notes
 		planned.Seqs = src.seqsOf(plan.Targets, nil)
 		saySeqs(s, planned.Seqs)
 		s.Result(planned, "%s\nThis was a dry run; nothing was changed.", described)
-		return errors.Join(leftOut, wholeCluster(s).Foresee(s.Ctx, backup, plan.Targets))
+		return errors.Join(leftOut, outlook.Err(), f.checkArchive(s, src))
 	}
 	s.Note("%s", described)
-	if leftOut != nil {
-		s.Note("Warning: %v", leftOut)
+	if foreseen := errors.Join(leftOut, outlook.Err()); foreseen != nil {
+		s.Note("Warning: %v", foreseen)
 	}
 	if err := s.Confirm(*f.yes, "restore"); err != nil {
 		return err
 	}
 	totals, err := wholeCluster(s).Restore(s.Ctx, backup, plan)
 	if err != nil {
-		return fmt.Errorf("%s of %s restored; mend the cause and run it again for the rest:\n%w%s",
+		return fmt.Errorf("%s of %s restored; mend the cause and run it again for the rest:\n%w%s%s",
 			session.Number(totals.Tenants), session.Count(planned.Tenants, "tenant"), errors.Join(err, leftOut),
-			describeSkipped(totals.Skipped))
+			describeSkipped(totals.Skipped), describeNotes(totals.Notes))
 	}
 	totals.Seqs = src.seqsOf(plan.Targets, totals.Skipped)
 	saySeqs(s, totals.Seqs)
-	s.Result(totals, "Restored %s: %s put, %s deleted.%s", session.Count(totals.Tenants, "tenant"),
-		session.Count(totals.Records, "record"), session.Number(totals.Deleted), describeSkipped(totals.Skipped))
+	s.Result(totals, "Restored %s: %s put, %s deleted.%s%s", session.Count(totals.Tenants, "tenant"),
+		session.Count(totals.Records, "record"), session.Number(totals.Deleted), describeSkipped(totals.Skipped),
+		describeNotes(totals.Notes))
 	if totals.Token != "" && !s.JSON {
 		s.Say("To be sure that you read what was restored, give --after %s", totals.Token)
 	}
 	return leftOut
 }
 
-// plan only warns in a dry run if it cannot ask, since checking a file needs no cluster.
-func (f *restoreFlags) plan(s *session.Session, backup *archive.Backup) (plan *archive.Plan, _ error) {
+// plan only warns in a dry run if it cannot ask, since checking a file needs no cluster. Its outlook is empty if
+// nobody is to see it before the restore, which makes its own.
+func (f *restoreFlags) plan(s *session.Session, backup *archive.Backup) (*archive.Plan, *archive.Outlook, error) {
+	var plan *archive.Plan
 	targets, err := chooseTargets(backup, f.tenants, f.as)
 	switch {
 	case err != nil:
-		return nil, err
+		return nil, nil, err
 	case len(f.tenants) == 0:
 		plan, err = wholeCluster(s).PlanAll(s.Ctx, backup)
-	case !f.dryRun:
+	default:
 		plan, err = wholeCluster(s).PlanNamed(s.Ctx, targets)
 	}
 	switch {
 	case err != nil && f.dryRun:
-		s.Note("Warning: %v", err)
+		s.Note("Warning: only the backup is checked: %v", err)
+		return &archive.Plan{Targets: targets}, &archive.Outlook{}, nil
 	case err != nil && len(f.tenants) == 0:
-		return nil, fmt.Errorf("nothing was changed; try again, or name the tenants with --tenant: %w", err)
+		return nil, nil, fmt.Errorf("nothing was changed; try again, or name the tenants with --tenant: %w", err)
 	case err != nil:
-		return nil, fmt.Errorf("nothing was changed: %w", err)
+		return nil, nil, fmt.Errorf("nothing was changed: %w", err)
+	case *f.yes && !f.dryRun:
+		return plan, &archive.Outlook{}, nil
 	}
-	return cmp.Or(plan, &archive.Plan{Targets: targets}), nil
+	outlook, err := wholeCluster(s).Foresee(s.Ctx, backup, plan)
+	return plan, outlook, err
+}
+
+func describeNotes(notes []string) (text string) {
+	for _, note := range notes {
+		text += "\nNote: " + note + "."
+	}
+	return text
 }
 
 func describeSkipped(tenants []string) string {

@@ -46,6 +46,8 @@ type Totals struct {
 	LeftOut []string `json:"left_out,omitempty"`
 	// Skipped names the tenants that a restore passed over, because they were deleted after the backup.
 	Skipped []string `json:"skipped,omitempty"`
+	// Notes are those of a restore's Outlook.
+	Notes []string `json:"notes,omitempty"`
 	// Token is given by the restore of one tenant. A read without it may show what the tenant held before.
 	Token string `json:"token,omitempty"`
 	// Seqs is given by a restore to a time. It has the write that each tenant is now as of, by its name in the archive.

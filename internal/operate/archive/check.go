@@ -13,11 +13,14 @@ import (
 	"github.com/klauspost/compress/zstd"
 
 	"tidewell.dev/homeport/internal/limits"
+	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
 // Backup is a file that has been read to its end and found whole.
 type Backup struct {
 	Taken time.Time
+	// ExactTime may be set if each tenant is as of just that time, and not of some moment after it.
+	ExactTime bool
 	// Records counts those of each tenant that can be restored.
 	Records map[string]int
 	// Unusable says why each other tenant cannot be.
@@ -27,6 +30,10 @@ type Backup struct {
 	own map[string]*line
 	// uncreatable says why a tenant can be restored only into one that exists.
 	uncreatable map[string]error
+	// sizes has what each one's records count toward a quota.
+	sizes map[string]uint64
+	// needRolling has those whose keys or numbers need the feature level release.Rolling.
+	needRolling map[string]bool
 	// sliced names the tenants that have several slices.
 	sliced []string
 
@@ -47,6 +54,9 @@ type slice struct {
 	// count is of the tenant's records so far, and weight is of these.
 	count, weight int
 	greatestKey   string
+	// size and unplainKey are of the tenant's records so far too.
+	size       uint64
+	unplainKey bool
 	// flaw is what is wrong with the first of the tenant's lines that is of no use. Such a tenant is not restored
 	// at all, since restoring part of it would delete the rest.
 	flaw error
@@ -69,6 +79,8 @@ func (s *slice) add(saved savedLine) error {
 	default:
 		s.records[l.Key] = l.Value
 		s.count++
+		s.size += uint64(len(l.Key) + len(l.Value))
+		s.unplainKey = s.unplainKey || !pb.PlainName(l.Key)
 		s.weight += recordBytes + len(l.Value)
 		s.greatestKey = max(s.greatestKey, l.Key)
 	}
@@ -83,9 +95,15 @@ func (s *slice) endsBefore(saved savedLine) bool {
 // cutAt ends the slice, and returns the next.
 func (s *slice) cutAt(key string) *slice {
 	s.end = key
-	records := make(map[string][]byte, len(s.records))
-	return &slice{name: s.name, own: s.own, records: records, start: key, count: s.count, flaw: s.flaw}
+	next := *s
+	next.records = make(map[string][]byte, len(s.records))
+	next.start, next.end = key, ""
+	next.weight, next.greatestKey = 0, ""
+	return &next
 }
+
+// spans reports whether a key is in the slice's range.
+func (s *slice) spans(key string) bool { return key >= s.start && (s.end == "" || key < s.end) }
 
 // Check reads a backup through with the very code that a restore uses, so a tenant that passes can
 // be restored. If tenants are named, the others are only checksummed.
@@ -94,6 +112,7 @@ func Check(file io.ReadSeeker, tenants ...string) (b *Backup, err error) {
 	b = &Backup{
 		Records: map[string]int{}, own: map[string]*line{}, Unusable: map[string]error{},
 		uncreatable: map[string]error{}, file: file, chosen: map[string]bool{},
+		sizes: map[string]uint64{}, needRolling: map[string]bool{},
 	}
 	for _, tenant := range tenants {
 		b.chosen[tenant] = true
@@ -123,6 +142,8 @@ func (b *Backup) note(s *slice) {
 	}
 	b.Records[s.name] = s.count
 	b.own[s.name] = s.own
+	b.sizes[s.name] = s.size
+	b.needRolling[s.name] = s.unplainKey || s.own.highestNumber() > 0
 	if s.start != "" {
 		b.sliced = append(b.sliced, s.name)
 	}

@@ -22,6 +22,7 @@ func (c Cluster) DryImport(ctx context.Context, r io.Reader, refused func(*BadLi
 	level := release.Level(status.GetVersions().GetFeatureLevel())
 	var totals Totals
 	obstacles := map[string]error{} // by tenant, and nil for one that its lines can be written to
+	settings := c.newOwnLines(ctx)
 	for l, err := range lines(r) {
 		if bad, is := errors.AsType[*BadLine](err); is {
 			refused(bad)
@@ -36,6 +37,11 @@ func (c Cluster) DryImport(ctx context.Context, r io.Reader, refused func(*BadLi
 			}
 			obstacles[l.Tenant] = obstacle
 		}
+		if l.Key == "" && obstacle == nil {
+			if obstacle, err = c.admitSettings(ctx, settings, l); err != nil {
+				return totals, err
+			}
+		}
 		switch needed, feature := l.request().NewFeature(); {
 		case obstacle != nil:
 			refused(&BadLine{l.number, obstacle})
@@ -46,6 +52,9 @@ func (c Cluster) DryImport(ctx context.Context, r io.Reader, refused func(*BadLi
 		default:
 			totals.Records++
 		}
+	}
+	if len(obstacles) > 0 && c.linkState(ctx).isCut() {
+		return totals, ErrNotSafe
 	}
 	return totals, nil
 }

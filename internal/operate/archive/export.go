@@ -127,10 +127,10 @@ func (t *turn) gather(p part) error {
 
 // read gives the parts of one snapshot to take, in order. They are prepared side by side.
 func (s *source) read(ctx context.Context, prepare func(part) part, take func(part) error) error {
-	if s.forBackup {
-		s.addHistory(ctx)
-	}
 	moment, err := s.begin(ctx)
+	if err == nil {
+		err = s.describeAgain(ctx)
+	}
 	if err != nil {
 		return err
 	}

@@ -96,7 +96,28 @@ func (c Cluster) prove(ctx context.Context, b *Backup, t *pb.Tenant) error {
 		return errLacksSaved
 	case !sure:
 		return ErrAnother
-	case saved.Creation == nil, saved.sharesLandmark(t):
+	case saved.Creation == nil:
+		return nil
+	}
+	return c.proveByPast(ctx, saved, t)
+}
+
+// isSaved is true only on proof, and takes no backup's date for one.
+func (c Cluster) isSaved(ctx context.Context, saved *line, t *pb.Tenant) (bool, error) {
+	if !saved.sharesCreation(t) || t.Epoch < saved.Epoch {
+		return false, nil
+	}
+	err := c.proveByPast(ctx, saved, t)
+	if errors.Is(err, ErrAnother) || errors.Is(err, client.ErrInvalid) {
+		return false, nil
+	}
+	return err == nil, err
+}
+
+// proveByPast takes a tenant that has the saved one's creation.
+func (c Cluster) proveByPast(ctx context.Context, saved *line, t *pb.Tenant) error {
+	switch {
+	case saved.sharesLandmark(t):
 		return nil
 	case saved.Token == "":
 		return ErrAnother

@@ -8,6 +8,7 @@ import (
 	"io"
 	"slices"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -58,41 +59,28 @@ func (b *batch) join(next *batch) {
 func (c Cluster) Import(ctx context.Context, r io.Reader) (Totals, error) {
 	im := &importer{writer: c.newWriter(), queues: map[string][]*batch{}}
 	im.working.SetLimit(tenantsAtOnce)
-	admitted, quotas := map[string]bool{}, map[string]*line{}
+	admitted, settings := map[string]bool{}, c.newOwnLines(ctx)
 	err := split(r, func(b *batch) bool {
 		if !admitted[b.tenant] {
 			im.stop.note(b, c.admit(ctx, b))
 			admitted[b.tenant] = true
 		}
+		if b.create != nil && !im.stop.precedes(b) {
+			im.stop.note(batchOf(b.create), errors.Join(c.admitSettings(ctx, settings, b.create)))
+		}
 		if im.stop.precedes(b) || im.held.enter(ctx, b.weight()) != nil {
 			return false
-		}
-		if b.create != nil && (b.create.MaxBytes != nil || b.create.Indexes != nil) {
-			quotas[b.tenant] = b.create
 		}
 		im.enqueue(ctx, b)
 		return true
 	})
 	_ = im.working.Wait() // Failures are noted in im.stop.
-	im.settleQuotas(ctx, quotas)
+	im.settleAll(ctx, settings)
 	err = cmp.Or(im.stop.err, err)
 	if err == nil {
 		err = errors.Join(c.confirm(ctx, &im.made)...)
 	}
 	return im.done.totals, err
-}
-
-// settleQuotas takes the last line of each tenant that gave a quota or indexes.
-func (im *importer) settleQuotas(ctx context.Context, quotas map[string]*line) {
-	for _, own := range quotas {
-		im.working.Go(func() error {
-			if b := (&batch{tenant: own.Tenant, first: own.number, last: own.number}); !im.stop.precedes(b) {
-				im.stop.note(b, im.settle(ctx, im.made.tenant(own.Tenant), own))
-			}
-			return nil
-		})
-	}
-	_ = im.working.Wait()
 }
 
 // importer has a goroutine for each tenant that has batches waiting.
@@ -280,7 +268,7 @@ func (im *importer) importBatch(ctx context.Context, b *batch) error {
 		return err
 	}
 	if b.create != nil {
-		if err := im.widenQuota(ctx, t, b.create); err != nil {
+		if err := im.prepare(ctx, t, b.create); err != nil {
 			return err
 		}
 		im.done.add(Totals{Tenants: 1})
@@ -288,7 +276,24 @@ func (im *importer) importBatch(ctx context.Context, b *batch) error {
 	if len(b.ops) == 0 {
 		return nil
 	}
-	return im.put(ctx, t, b.ops)
+	_, err = im.put(ctx, t, b.ops)
+	return err
+}
+
+// prepare does what a tenant's own line asks for before the records that follow it.
+func (im *importer) prepare(ctx context.Context, t *pb.Tenant, own *line) error {
+	if own.Numbers != nil {
+		if _, err := im.passNumbers(ctx, t, own, time.Now()); err != nil {
+			return err
+		}
+	}
+	switch {
+	case own.MaxBytes != nil:
+		return im.widenQuota(ctx, t, *own.MaxBytes)
+	case own.setsQuota:
+		return im.setQuotaIf(ctx, t, nil, (*pb.Tenant).GetOwnQuota)
+	}
+	return nil
 }
 
 // tenantOf returns the tenant that the first batch of a name found or created. All its lines go to that one.
@@ -305,19 +310,6 @@ func (im *importer) tenantOf(ctx context.Context, b *batch) (t *pb.Tenant, err e
 		im.made.keepTenant(t)
 	}
 	return t, err
-}
-
-// put commits the operations, in halves if need be: only the cluster knows how much they replace.
-func (im *importer) put(ctx context.Context, tenant *pb.Tenant, ops []*pb.Op) error {
-	_, err := im.commitTo(ctx, tenant, ops)
-	half := len(ops) / 2
-	if !errors.Is(err, client.ErrTooLarge) || half == 0 {
-		return err
-	}
-	if err := im.put(ctx, tenant, ops[:half]); err != nil {
-		return err
-	}
-	return im.put(ctx, tenant, ops[half:])
 }
 
 // ensure returns a line's tenant as its owner has it. If there is none, it completes the request, and creates it above
@@ -349,7 +341,7 @@ func (c Cluster) create(
 	}
 	create.Tenant = l.Tenant
 	create.Home = l.home
-	create.AfterEpoch = l.Epoch
+	create.AfterEpoch = min(max(create.AfterEpoch, l.Epoch), highestEpoch)
 	response, err := c.Client.Do(ctx, &pb.Request{Body: &pb.Request_CreateTenant{CreateTenant: create}})
 	return response.GetCreateTenant(), err
 }

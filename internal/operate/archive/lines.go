@@ -26,22 +26,23 @@ import (
 // longestLine fits the largest record with every byte escaped.
 const longestLine = 8 * limits.RecordBytes
 
-// line is a record if it has a key, and otherwise a tenant.
+// line is a record if it has a key, and otherwise a tenant's own. That is the one description of all that a tenant has
+// beside its records: backups, archives and exports write it with ownLine, and restores and imports read it here.
 type line struct {
 	Tenant string
 
 	Home       string
 	Epoch, Seq uint64
 	MaxBytes   *uint64
-	Indexes    map[string]savedIndex
+	Indexes    definitions
 	// These five tell a backup's tenant from others of its name (identity.go).
-	// Exports lack them, as do backups from before 0.3.0.
+	// Backups from before 0.3.0 lack them, as do the exports of tenants that have given no number.
 	FirstHome string
 	Creation  *uint64
 	Token     string
 	Landmark  string
 	History   []string
-	// Numbers is as in the pb.Tenant. Only a backup has it, from feature level 4 on.
+	// Numbers is as in the pb.Tenant. It comes with those five, from feature level 4 on.
 	Numbers *uint64
 	// LeftOut says why a backup lacks the tenant.
 	LeftOut string
@@ -50,8 +51,12 @@ type line struct {
 	Value json.RawMessage
 	Text  string
 
-	home   pb.Region
-	number int // in the input of an import
+	home pb.Region
+	// setsQuota is true even if MaxBytes is nil, which then lifts the tenant's own quota.
+	setsQuota bool
+	// strayMember is one that only the other kind of line may have.
+	strayMember string
+	number      int // in the input of an import
 }
 
 // member returns where a member of a line's object is decoded to, or nil if lines have none of that name.
@@ -103,6 +108,9 @@ func (l *line) request() *pb.Request {
 		}
 	}
 	create := &pb.CreateTenantRequest{Tenant: l.Tenant, Home: l.home, AfterEpoch: min(l.Epoch, limits.AfterEpoch)}
+	for _, name := range l.Indexes.names() {
+		create.Indexes = append(create.Indexes, &pb.NamedIndex{Name: name, Definition: l.Indexes[name]})
+	}
 	return &pb.Request{Body: &pb.Request_CreateTenant{CreateTenant: create}}
 }
 
@@ -122,13 +130,14 @@ func ownLine(t *pb.Tenant, at snapshot.Point, ofBackup bool) []byte {
 	if t.OwnQuota {
 		b = fmt.Appendf(b, `,"max_bytes":%d`, t.GetMaxBytes())
 	}
-	b = appendIndexes(b, t)
-	if ofBackup {
+	b = definitionsOf(t).appendTo(b)
+	identified := ofBackup || t.GetNumbers() > 0 // An import skips numbers unless it finds this very tenant.
+	if identified {
 		b = fmt.Appendf(b, `,"creation":%d,"first_home":"%s","token":"%s"`, t.Creation, t.FirstHome.Name(), at.Token)
 		history, _ := json.Marshal(spellHistory(t))
 		b = fmt.Appendf(b, `,"landmark":"%s","history":%s`, landmarkOf(t), history)
 	}
-	if ofBackup && t.Numbers != nil {
+	if identified && t.Numbers != nil {
 		b = fmt.Appendf(b, `,"numbers":%d`, *t.Numbers)
 	}
 	return append(b, "}\n"...)
@@ -187,8 +196,20 @@ func (l *line) decode(text []byte) error {
 	if !ends || len(bytes.TrimSpace(rest)) > 0 {
 		return errors.New("it does not end with its object")
 	}
+	l.setsQuota = slices.Contains(seen, "max_bytes")
+	for _, name := range seen {
+		ofRecord := name == "key" || name == "value" || name == "text"
+		if name != "tenant" && ofRecord != (l.Key != "") {
+			l.strayMember = name
+		}
+	}
+	if slices.Contains(seen, "value") && slices.Contains(seen, "text") {
+		return errOneDocument
+	}
 	return nil
 }
+
+var errOneDocument = errors.New(`a record needs one of "value" and "text"`)
 
 // decodeMember reads the one that text begins with.
 func (l *line) decodeMember(text []byte) (name string, rest []byte, _ error) {
@@ -219,6 +240,8 @@ func decodeValue(text []byte, into any) (rest []byte, err error) {
 	switch into := into.(type) {
 	case *json.RawMessage:
 		*into = bytes.Clone(value)
+	case *definitions:
+		err = into.decode(value)
 	case *string:
 		*into, err = unquote(value)
 	case *keyOrInteger:
@@ -275,16 +298,14 @@ func parseLine(text []byte) (*line, error) {
 		err = errors.New(`it has no "tenant"`)
 	case l.LeftOut != "":
 		err = fmt.Errorf("it could not be read when the backup was taken: %q", l.LeftOut)
-	case l.Key == "" && (l.Home == "" || l.Value != nil || l.Text != ""):
+	case l.Key == "" && (l.Home == "" || l.strayMember != ""):
 		err = errors.New(`it needs either a "home", or a "key" and a "value"`)
 	case l.Key == "":
 		l.home, err = pb.ParseRegion(l.Home)
-	case l.Home != "" || l.Epoch != 0 || l.Seq != 0 || l.MaxBytes != nil || l.Indexes != nil:
-		err = errors.New(`a record takes no "home", "epoch", "seq", "max_bytes" or "indexes"; give its tenant a line of its own`)
-	case l.Creation != nil || l.FirstHome != "" || l.Token != "" || l.Landmark != "" || l.History != nil || l.Numbers != nil:
-		err = errors.New(`a record takes no "creation"`)
+	case l.strayMember != "":
+		err = fmt.Errorf("a record takes no %q; give its tenant a line of its own", l.strayMember)
 	case (l.Value == nil) == (l.Text == ""):
-		err = errors.New(`a record needs one of "value" and "text"`)
+		err = errOneDocument
 	case l.Value == nil:
 		l.Value = []byte(l.Text)
 	}
@@ -294,10 +315,8 @@ func parseLine(text []byte) (*line, error) {
 	if refusal := validate.Request(l.request()); refusal != nil {
 		return nil, refusal
 	}
-	if l.Indexes != nil {
-		if refusal := l.validIndexes(); refusal != nil {
-			return nil, refusal
-		}
+	if l.Numbers != nil && *l.Numbers > limits.HighestNumber {
+		return nil, errors.New(`no sequence can have reached its "numbers"`)
 	}
 	if l.MaxBytes != nil {
 		quota := &pb.SetQuotaRequest{Tenant: l.Tenant, MaxBytes: l.MaxBytes}
@@ -324,6 +343,8 @@ func hasLoneSurrogate(text, value []byte) bool {
 	return count(text) > count(value)
 }
 
+const byteOrderMark = "\ufeff"
+
 // zstdMagic begins every backup.
 var zstdMagic = []byte{0x28, 0xb5, 0x2f, 0xfd}
 
@@ -344,14 +365,15 @@ func lines(r io.Reader) iter.Seq2[*line, error] {
 		scanner.Buffer(make([]byte, 64<<10), longestLine)
 		number := 1
 		for ; scanner.Scan(); number++ {
-			if len(bytes.TrimSpace(scanner.Bytes())) == 0 {
+			text := bytes.TrimLeft(scanner.Bytes(), byteOrderMark) // Each of several joined files may begin with one.
+			if len(bytes.TrimSpace(text)) == 0 {
 				continue
 			}
-			if number == 1 && bytes.HasPrefix(scanner.Bytes(), zstdMagic) {
+			if number == 1 && bytes.HasPrefix(text, zstdMagic) {
 				yield(nil, errors.New("line 1: it is compressed; if it is a backup, use `homeport restore`"))
 				return
 			}
-			l, err := parseLine(scanner.Bytes())
+			l, err := parseLine(text)
 			if err == nil {
 				l.number = number
 			} else {

@@ -12,53 +12,73 @@ import (
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
-// passNumbers has a restored tenant's sequences go on above every number that the backup's tenant has given, before the
-// backup or after it. A tenant that is restored in place has never stopped counting, and needs nothing.
-func (t *restoration) passNumbers(ctx context.Context) error {
-	if t.own.Numbers == nil { // Its cluster had no sequences.
-		return nil
+// highestNumber is zero also if the line does not say.
+func (l *line) highestNumber() uint64 {
+	if l.Numbers == nil {
+		return 0
 	}
-	saved, present, taken := *t.own.Numbers, t.tenant.GetNumbers(), t.backup.Taken.UnixMilli()
-	inPlace := t.own.Creation != nil && *t.own.Creation == t.tenant.Creation && present >= saved
-	if inPlace {
-		return nil
+	return *l.Numbers
+}
+
+// passNumbers has a tenant's sequences go on above every number that the saved tenant has given, before it was saved or
+// after. It returns its write, or nil if it made none. Only the very tenant that was saved has never stopped counting.
+// A line with no numbers proves nothing, since the first may have come a moment later.
+func (w *writer) passNumbers(ctx context.Context, t *pb.Tenant, own *line, taken time.Time) (*pb.CommitResponse, error) {
+	saved := own.highestNumber()
+	if t.GetNumbers() >= saved {
+		if same, err := w.isSaved(ctx, own, t); same || err != nil {
+			return nil, err
+		}
 	}
-	ahead, err := t.compareCalendars(ctx)
+	above, err := w.skipByDate(ctx, t.Name, saved, t.GetNumbers(), taken)
 	if err != nil {
-		return fmt.Errorf("its sequences go on by the date, and the cluster's is not known: %w", err)
-	}
-	now := time.Now()
-	above, err := restoresAbove(saved, present, taken, now.UnixMilli(), now.Add(ahead).UnixMilli())
-	if err != nil {
-		return fmt.Errorf("its sequences go on by the date: %w", err)
+		return nil, err
 	}
 	// If a takeover stranded this write, the survivor would give the numbers that the restored records have.
 	pass := &pb.Op{Next: &pb.Next{RestoresAbove: above}}
-	last, err := t.commitTo(ctx, t.tenant, []*pb.Op{pass}, client.Safe())
+	last, err := w.commitTo(ctx, t, []*pb.Op{pass}, client.Safe())
 	switch {
 	case errors.Is(err, client.ErrConflict) && saved == 0: // The upgrade is not finished.
-		return nil
+		return nil, nil
 	case err != nil:
-		return fmt.Errorf("its sequences could not be restored: %w", err)
+		return nil, fmt.Errorf("its sequences could not be restored: %w", err)
 	}
-	t.token, t.tenant.Epoch = last.Token, last.Epoch
-	return nil
+	return last, nil
 }
 
-// compareCalendars returns how far a node's is ahead of this machine's. It asks only the tenant's own shard.
-func (t *restoration) compareCalendars(ctx context.Context) (time.Duration, error) {
-	if ahead := t.nodeAhead.Load(); ahead != nil {
+// skipByDate returns what a tenant's numbers or epochs are to pass, given the highest that was saved and the highest
+// that it has. Nothing tells how far the saved tenant's have risen since, but neither rise as fast as the calendar.
+func (w *writer) skipByDate(ctx context.Context, tenant string, saved, present uint64, taken time.Time) (uint64, error) {
+	ahead, err := w.compareCalendars(ctx, tenant)
+	if err != nil {
+		return 0, fmt.Errorf("its epochs and sequences go on by the date, and the cluster's is not known: %w", err)
+	}
+	now := time.Now()
+	above, err := restoresAbove(saved, present, taken.UnixMilli(), now.UnixMilli(), now.Add(ahead).UnixMilli())
+	if err != nil {
+		return 0, fmt.Errorf("its epochs and sequences go on by the date: %w", err)
+	}
+	return above, nil
+}
+
+// compareCalendars returns how far a node's is ahead of this machine's. It asks only the tenant's own shard, if the
+// tenant exists.
+func (w *writer) compareCalendars(ctx context.Context, tenant string) (time.Duration, error) {
+	if ahead := w.nodeAhead.Load(); ahead != nil {
 		return *ahead, nil
 	}
-	page, err := t.Client.Changes(ctx, &pb.ChangesRequest{Tenant: &t.tenant.Name, FromNow: true})
+	page, err := w.Client.Changes(ctx, &pb.ChangesRequest{Tenant: &tenant, FromNow: true})
+	if errors.Is(err, client.ErrTenantNotFound) {
+		page, err = w.Client.Changes(ctx, &pb.ChangesRequest{FromNow: true})
+	}
 	switch {
-	case errors.Is(err, client.ErrConflict): // The upgrade is not finished, so no number will be given.
+	case errors.Is(err, client.ErrConflict): // The upgrade is not finished, so no node tells its date.
 		return 0, nil
 	case err != nil:
 		return 0, err
 	}
 	ahead := time.Until(time.UnixMilli(page.UnixMs))
-	t.nodeAhead.Store(&ahead)
+	w.nodeAhead.Store(&ahead)
 	return ahead, nil
 }
 

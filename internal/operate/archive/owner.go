@@ -100,7 +100,7 @@ func (c Cluster) askRegion(ctx context.Context, region pb.Region, name, after st
 type receipts struct {
 	mu      sync.Mutex
 	tenants map[string]map[span]*pb.CommitResponse
-	quotas  map[string]uint64
+	quotas  map[string]*uint64
 	// found has each tenant as it was first found, which says who it is.
 	found map[string]*pb.Tenant
 }
@@ -144,11 +144,11 @@ func (r *receipts) keep(tenant string, write *pb.CommitResponse) {
 	}
 }
 
-func (r *receipts) keepQuota(tenant string, maxBytes uint64) {
+func (r *receipts) keepQuota(tenant string, maxBytes *uint64) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.quotas == nil {
-		r.quotas = map[string]uint64{}
+		r.quotas = map[string]*uint64{}
 	}
 	r.quotas[tenant] = maxBytes
 }
@@ -161,16 +161,23 @@ func (r *receipts) drop(tenant string) {
 
 const confirmationsAtOnce = 256
 
-// confirm returns an error for each tenant whose work is not seen to be in force. It runs after the last write, so that
-// without errors all of the work was in force at one moment. A takeover while it runs could undo what it has already
-// seen, so it then looks again.
+// confirm returns an error for each tenant whose work is not seen to be in force, and safe from an automatic failover.
+// It runs after the last write. A takeover while it runs could undo what it has already seen, so it then looks again.
 func (c Cluster) confirm(ctx context.Context, r *receipts) []error {
 	for len(r.tenants) > 0 {
 		before, err := c.Client.Status(ctx, &pb.StatusRequest{})
+		if errors.Is(err, client.ErrForbidden) { // A tenant's own token may import, but not see the status.
+			return c.confirmOnce(ctx, r, circumstances{})
+		}
 		if err != nil {
 			return []error{fmt.Errorf("the writes could not be confirmed: %w", err)}
 		}
-		if failures := c.confirmOnce(ctx, r); len(failures) > 0 {
+		now := c.awaitLink(ctx)
+		failures := c.confirmOnce(ctx, r, now)
+		if now.isCut() {
+			failures = append(failures, ErrNotSafe)
+		}
+		if len(failures) > 0 {
 			return failures
 		}
 		if after, err := c.Client.Status(ctx, &pb.StatusRequest{}); err == nil && after.Term <= before.Term {
@@ -180,7 +187,7 @@ func (c Cluster) confirm(ctx context.Context, r *receipts) []error {
 	return nil
 }
 
-func (c Cluster) confirmOnce(ctx context.Context, r *receipts) (failures []error) {
+func (c Cluster) confirmOnce(ctx context.Context, r *receipts, now circumstances) (failures []error) {
 	var mu sync.Mutex
 	var working errgroup.Group
 	working.SetLimit(confirmationsAtOnce)
@@ -192,7 +199,11 @@ func (c Cluster) confirmOnce(ctx context.Context, r *receipts) (failures []error
 			break
 		}
 		working.Go(func() error {
-			if err := c.confirmTenant(ctx, name, r); err != nil {
+			err := errNewOwner
+			for errors.Is(err, errNewOwner) {
+				err = c.confirmTenant(ctx, name, r, now)
+			}
+			if err != nil {
 				mu.Lock()
 				defer mu.Unlock()
 				failures = append(failures, fmt.Errorf("tenant %s: %w", name, err))
@@ -204,7 +215,7 @@ func (c Cluster) confirmOnce(ctx context.Context, r *receipts) (failures []error
 	return failures
 }
 
-func (c Cluster) confirmTenant(ctx context.Context, name string, r *receipts) (err error) {
+func (c Cluster) confirmTenant(ctx context.Context, name string, r *receipts, now circumstances) (err error) {
 	var t *pb.Tenant
 	if len(r.tenants[name]) == 0 {
 		t, err = c.again(ctx, r.found[name])
@@ -218,8 +229,17 @@ func (c Cluster) confirmTenant(ctx context.Context, name string, r *receipts) (e
 	if isUndone(err) || errors.Is(err, client.ErrTenantNotFound) {
 		return fmt.Errorf("a takeover or a loss of disks has undone some of the work: %w", err)
 	}
-	if maxBytes, set := r.quotas[name]; set && err == nil && !hasQuota(t, maxBytes) {
-		return errors.New("its quota has been changed again, or a takeover has undone that change")
+	quotaIsSet := func(t *pb.Tenant) bool {
+		maxBytes, set := r.quotas[name]
+		return !set || hasQuota(t, maxBytes)
 	}
-	return err
+	switch {
+	case err != nil:
+		return err
+	case !quotaIsSet(t):
+		return errors.New("its quota has been changed again, or a takeover has undone that change")
+	case now.isCut() || now.survivor == t.Owner:
+		return nil
+	}
+	return c.awaitCrossing(ctx, t, quotaIsSet)
 }

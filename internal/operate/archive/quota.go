@@ -7,40 +7,41 @@ import (
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
-// A tenant may hold more than its quota. So a line's quota is set before its records only if that makes room for them.
+// A tenant may hold more than its quota. So a quota is changed before the records only to make room for them, and the
+// line's own is set after them.
 
-// widenQuota sets the quota of a tenant's own line, if a lower one is in force.
-func (w *writer) widenQuota(ctx context.Context, of *pb.Tenant, own *line) error {
-	return w.setQuotaIf(ctx, of, own, func(t *pb.Tenant) bool { return t.MaxBytes != nil && *t.MaxBytes < *own.MaxBytes })
+// widenQuota sets a quota of so many bytes, if a lower one is in force.
+func (w *writer) widenQuota(ctx context.Context, of *pb.Tenant, bytes uint64) error {
+	return w.setQuotaIf(ctx, of, &bytes, func(t *pb.Tenant) bool { return lacksRoom(t, bytes) })
 }
 
-// settle gives a tenant that has its records the rest of its own line. The indexes come first, since their rows count toward
-// the quota.
+func lacksRoom(t *pb.Tenant, bytes uint64) bool {
+	return t != nil && t.MaxBytes != nil && *t.MaxBytes < bytes
+}
+
+// settle gives a tenant that has its records the rest of its own line. The indexes come first, since their rows count
+// toward the quota.
 func (w *writer) settle(ctx context.Context, of *pb.Tenant, own *line) error {
-	if err := w.settleIndexes(ctx, of, own); err != nil {
+	if err := w.settleIndexes(ctx, of, own.Indexes); err != nil || !own.setsQuota {
 		return err
 	}
-	return w.settleQuota(ctx, of, own)
+	w.made.keepQuota(own.Tenant, own.MaxBytes)
+	return w.setQuotaIf(ctx, of, own.MaxBytes, func(t *pb.Tenant) bool { return !hasQuota(t, own.MaxBytes) })
 }
 
-// settleQuota gives a tenant the quota of its own line. If that has none, the tenant keeps what it has.
-func (w *writer) settleQuota(ctx context.Context, of *pb.Tenant, own *line) error {
-	if own.MaxBytes != nil {
-		w.made.keepQuota(own.Tenant, *own.MaxBytes)
+// hasQuota takes nil for no quota of the tenant's own.
+func hasQuota(t *pb.Tenant, maxBytes *uint64) bool {
+	if maxBytes == nil {
+		return !t.GetOwnQuota()
 	}
-	return w.setQuotaIf(ctx, of, own, func(t *pb.Tenant) bool { return !hasQuota(t, *own.MaxBytes) })
+	return t.GetOwnQuota() && t.GetMaxBytes() == *maxBytes
 }
 
-func hasQuota(t *pb.Tenant, maxBytes uint64) bool { return t.OwnQuota && t.GetMaxBytes() == maxBytes }
-
-func (w *writer) setQuotaIf(ctx context.Context, of *pb.Tenant, own *line, needed func(*pb.Tenant) bool) error {
-	if own.MaxBytes == nil {
-		return nil
-	}
+func (w *writer) setQuotaIf(ctx context.Context, of *pb.Tenant, maxBytes *uint64, needed func(*pb.Tenant) bool) error {
 	t, err := w.again(ctx, of)
 	if err == nil && needed(t) {
 		err = w.underEpoch(ctx, t, func(epoch uint64) error {
-			quota := &pb.SetQuotaRequest{Tenant: t.Name, MaxBytes: own.MaxBytes, Epoch: epoch}
+			quota := &pb.SetQuotaRequest{Tenant: t.Name, MaxBytes: maxBytes, Epoch: epoch}
 			_, err := w.Client.Do(ctx, &pb.Request{Body: &pb.Request_SetQuota{SetQuota: quota}})
 			return err
 		})

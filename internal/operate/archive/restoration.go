@@ -11,17 +11,22 @@ import (
 
 	"tidewell.dev/homeport/client"
 	"tidewell.dev/homeport/internal/limits"
+	"tidewell.dev/homeport/internal/release"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
 // restoration is the restore of one tenant, a slice at a time.
 type restoration struct {
 	*restorer
-	own    line
+	*goal
 	failed bool
+	// namedUndone says that nameUndoneWrites has been done.
+	namedUndone bool
 
 	tenant *pb.Tenant
 	reader *client.Client
+	// unique are the unique indexes that the tenant keeps throughout.
+	unique []*indexRows
 	// weight is that of the records that the tenant had.
 	weight int
 	// token is of the last read or write, and the next read is after it.
@@ -57,7 +62,7 @@ func (t *restoration) restore(ctx context.Context, s *slice) error {
 		if err := t.begin(ctx); err != nil {
 			return err
 		}
-		if err := t.passNumbers(ctx); err != nil {
+		if err := t.prepare(ctx); err != nil {
 			return err
 		}
 	}
@@ -93,15 +98,41 @@ func (t *restoration) begin(ctx context.Context) error {
 	}
 	t.tenant = present
 	t.made.keepTenant(present)
-	t.reader, t.weight = t.Client, weightOfTenant(present)
-	if slices.Contains(t.Regions, present.Owner) {
-		t.reader = t.Client.In(present.Owner)
-	}
+	t.reader, t.weight = t.ownerOf(present).Client, weightOfTenant(present)
 	if present.Token == "" {
 		return errors.New("the cluster runs an earlier release; restore with that release's program")
 	}
 	t.token = present.Token
-	return t.widenQuota(ctx, t.tenant, &t.own)
+	return nil
+}
+
+// prepare removes whatever could refuse or delete a restored record, or give one of its numbers again.
+func (t *restoration) prepare(ctx context.Context) error {
+	passed, err := t.passNumbers(ctx, t.tenant, &t.own, t.backup.Taken)
+	if err != nil {
+		return err
+	}
+	if passed != nil {
+		t.token, t.tenant.Epoch = passed.Token, passed.Epoch
+	}
+	if err := t.dropOtherIndexes(ctx, t.tenant, t.own.Indexes); err != nil {
+		return err
+	}
+	for _, x := range t.tenant.Indexes {
+		if x.Unique && t.own.Indexes.has(x) {
+			t.unique = append(t.unique, newIndexRows(x.Definition()))
+		}
+	}
+	if room := t.room(t.tenant); lacksRoom(t.tenant, room) {
+		return t.widenQuota(ctx, t.tenant, room)
+	}
+	return nil
+}
+
+// changesUniqueValues reports whether a record holds values that another may be about to get.
+func (t *restoration) changesUniqueValues(record *pb.Record, wanted []byte) bool {
+	return len(t.unique) > 0 && !bytes.Equal(record.Value, wanted) &&
+		slices.ContainsFunc(t.unique, func(x *indexRows) bool { return x.differ(record.Key, record.Value, wanted) })
 }
 
 func (t *restoration) findOrCreate(ctx context.Context) (*pb.Tenant, error) {
@@ -112,7 +143,13 @@ func (t *restoration) findOrCreate(ctx context.Context) (*pb.Tenant, error) {
 		}
 		return now, err
 	}
+	// Clients may know epochs that the saved tenant had after it was saved.
+	above, err := t.skipByDate(ctx, t.own.Tenant, t.own.Epoch, 0, t.backup.Taken)
+	if err != nil {
+		return nil, err
+	}
 	found, created, err := t.ensure(ctx, &t.own, &pb.CreateTenantRequest{
+		AfterEpoch:     above,
 		IdempotencyKey: pb.NilIfEmpty(t.own.restoreKey()), Restores: true,
 		UnlessDeleted: !t.plan.Named, UnlessRegionAway: !t.plan.Named,
 	})
@@ -128,8 +165,8 @@ func (t *restoration) findOrCreate(ctx context.Context) (*pb.Tenant, error) {
 }
 
 // pastDamage repeats a read of the records that are to become the wanted ones, and replaces those that fail it. A
-// refusal names only one, and takes long to come, so it puts all that are wanted. If the quota has no room for those
-// yet, it puts that one, or else deletes it.
+// refusal names only one, and takes long to come, so it puts all that are wanted. If the quota or a unique index has
+// no room for those yet, it puts that one, or else deletes it.
 func pastDamage(wanted map[string][]byte, read func() error, change func(from, to map[string][]byte) error) error {
 	replaced := map[string][]byte{}
 	for {
@@ -141,7 +178,7 @@ func pastDamage(wanted map[string][]byte, read func() error, change func(from, t
 		}
 		for _, toPut := range []map[string][]byte{wanted, {key: wanted[key]}, nil} {
 			err = change(map[string][]byte{key: nil}, without(toPut, replaced))
-			if !errors.Is(err, client.ErrQuotaExceeded) {
+			if !errors.Is(err, client.ErrQuotaExceeded) && !errors.Is(err, client.ErrPreconditionFailed) {
 				maps.Copy(replaced, toPut)
 				break
 			}
@@ -162,6 +199,7 @@ func without(records, others map[string][]byte) map[string][]byte {
 }
 
 // freeRoom goes through the records that the tenant has in a slice's range, and makes the changes that shrink it.
+// It deletes those whose unique values are to change, so that no order of the later puts is refused.
 // It returns what is then there, which is no more than the slice and a page.
 func (t *restoration) freeRoom(ctx context.Context, s *slice) (kept map[string][]byte, _ error) {
 	kept = map[string][]byte{}
@@ -178,10 +216,10 @@ func (t *restoration) freeRoom(ctx context.Context, s *slice) (kept map[string][
 		larger, smaller := map[string][]byte{}, map[string][]byte{}
 		for _, record := range page.Items {
 			switch wanted := s.records[record.Key]; {
+			case wanted == nil || t.changesUniqueValues(record, wanted):
+				larger[record.Key] = record.Value
 			case len(wanted) >= len(record.Value):
 				kept[strings.Clone(record.Key)] = bytes.Clone(record.Value) // They would keep their whole page in memory.
-			case wanted == nil:
-				larger[record.Key] = record.Value
 			default:
 				larger[record.Key], smaller[strings.Clone(record.Key)] = record.Value, wanted
 			}
@@ -212,11 +250,40 @@ func (t *restoration) change(ctx context.Context, present, wanted map[string][]b
 	if len(commits) == 0 {
 		return nil
 	}
+	if err := t.nameUndoneWrites(ctx); err != nil {
+		return err
+	}
 	last, err := t.commitAll(ctx, t.tenant, commits)
 	if err == nil {
 		t.token, t.tenant.Epoch = last.Token, last.Epoch
 	}
 	return err
+}
+
+// nameUndoneWrites comes before the first change of a record. It has the cluster refuse the repeats of the writes that
+// came after the backup, which would otherwise be confirmed though nothing is left of them.
+func (t *restoration) nameUndoneWrites(ctx context.Context) error {
+	undone := &pb.Seqs{First: 1, Last: t.tenant.Seq}
+	if t.inPlace {
+		undone.First = min(t.own.Seq, t.lastSavedSeq()) + 1
+	}
+	if t.namedUndone || t.level < release.UndoneByRestore || undone.First > undone.Last {
+		return nil
+	}
+	t.namedUndone = true
+	_, err := t.commitTo(ctx, t.tenant, []*pb.Op{{Next: &pb.Next{RestoreUndoes: undone}}})
+	return err
+}
+
+// lastSavedSeq returns a write up to which the tenant's order is the saved one. A takeover may have stranded the last
+// saved writes, and given their seqs to others.
+func (t *restoration) lastSavedSeq() uint64 {
+	for _, change := range t.tenant.History {
+		if change.Epoch > t.own.Epoch {
+			return change.AfterSeq
+		}
+	}
+	return t.own.Seq
 }
 
 // differences returns the commits that turn one set of records into another.

@@ -4,16 +4,13 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"maps"
 	"slices"
 	"sync"
-	"sync/atomic"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
-	"tidewell.dev/homeport/client"
+	"tidewell.dev/homeport/internal/release"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
@@ -21,24 +18,37 @@ import (
 // as a cluster that is down, and each may take half a minute to fail.
 const mostFailures = 100
 
-// Restore makes the planned tenants' records what they are in the backup, and gives them the quotas that it has.
+// Restore makes the planned tenants what they are in the backup: their records, indexes and quotas. It leaves alone
+// those in whose way Foresee finds an obstacle.
 // One tenant's failure does not stop the others; the error names each that failed.
 // Only what differs is written, so a restore that stopped is finished by repeating it.
 // A tenant that the plan saw is never created again.
 func (c Cluster) Restore(ctx context.Context, b *Backup, plan *Plan) (Totals, error) {
-	r := &restorer{writer: c.newWriter(), backup: b, plan: plan, compared: newWindow(heldBytes)}
-	err := r.makeRoom(ctx)
+	outlook, err := c.Foresee(ctx, b, plan)
+	if err != nil {
+		return Totals{}, err
+	}
+	goals := maps.Clone(outlook.tenants)
+	maps.DeleteFunc(goals, func(_ string, g *goal) bool { return g.obstacle != nil })
+	r := &restorer{writer: c.newWriter(), backup: b, plan: plan, level: outlook.cluster.level}
+	r.compared = newWindow(heldBytes)
+	err = r.makeRoom(ctx, goals)
 	if err == nil {
-		err = r.pass(ctx, plan.Targets)
+		err = r.pass(ctx, goals)
 	}
 	undone := c.confirm(ctx, &r.made)
 	totals := r.done.totals
-	totals.Tenants -= len(undone)
+	totals.Notes = outlook.Notes
+	for _, why := range undone {
+		if !errors.Is(why, ErrNotSafe) {
+			totals.Tenants--
+		}
+	}
 	totals.Skipped = slices.Sorted(slices.Values(append(r.skipped, plan.Skipped...)))
 	if len(plan.Targets) == 1 {
 		totals.Token = r.lastToken
 	}
-	return totals, errors.Join(append(append(r.failures, undone...), err)...)
+	return totals, errors.Join(slices.Concat(outlook.failures(), r.failures, undone, []error{err})...)
 }
 
 // restorer is what the tenants of one restore share.
@@ -46,12 +56,11 @@ type restorer struct {
 	*writer
 	backup *Backup
 	plan   *Plan
+	level  release.Level
 	// compared bounds what is held of the records that the tenants have now.
 	compared window
 	// onlyFreeing has a pass make no change that takes room.
 	onlyFreeing bool
-	// nodeAhead is how far a node's calendar is ahead of this machine's, once one has been asked.
-	nodeAhead atomic.Pointer[time.Duration]
 
 	mu       sync.Mutex
 	failures []error
@@ -61,13 +70,14 @@ type restorer struct {
 	lastToken string
 }
 
-// makeRoom is for the tenants that have a quota and several slices. What their last slices free, their first may need.
-func (r *restorer) makeRoom(ctx context.Context) error {
-	tight := map[string]string{}
+// makeRoom is for the tenants that have several slices, and a quota or indexes. Their first slices may need the bytes or
+// the unique values that their last free.
+func (r *restorer) makeRoom(ctx context.Context, goals map[string]*goal) error {
+	tight := map[string]*goal{}
 	for _, tenant := range r.backup.sliced {
-		if name, wanted := r.plan.Targets[tenant]; wanted {
-			if t, err := r.glance(ctx, name); err == nil && t.MaxBytes != nil && t.Records > 0 {
-				tight[tenant] = name
+		if g := goals[tenant]; g != nil && g.present.GetRecords() > 0 {
+			if g.present.MaxBytes != nil || len(g.present.Indexes) > 0 {
+				tight[tenant] = g
 			}
 		}
 	}
@@ -75,18 +85,19 @@ func (r *restorer) makeRoom(ctx context.Context) error {
 		return nil
 	}
 	// A tenant that fails here is tried again in the full pass, which has the last word.
-	freeing := &restorer{writer: r.writer, backup: r.backup, plan: r.plan, compared: r.compared, onlyFreeing: true}
+	freeing := &restorer{writer: r.writer, backup: r.backup, plan: r.plan, level: r.level}
+	freeing.compared, freeing.onlyFreeing = r.compared, true
 	return freeing.pass(ctx, tight)
 }
 
 // pass reads the backup once. Tenants are restored side by side, and the slices of one in turn.
-func (r *restorer) pass(ctx context.Context, as map[string]string) error {
+func (r *restorer) pass(ctx context.Context, goals map[string]*goal) error {
 	var working errgroup.Group
 	working.SetLimit(tenantsAtOnce)
 	var tenant *restoration
 	var lastDone chan struct{}
 	err := r.backup.slices(func(s *slice) bool {
-		name, wanted := as[s.name]
+		g, wanted := goals[s.name]
 		if !wanted {
 			return ctx.Err() == nil
 		}
@@ -94,9 +105,9 @@ func (r *restorer) pass(ctx context.Context, as map[string]string) error {
 			return false
 		}
 		if s.start == "" {
-			tenant = &restoration{restorer: r, own: *s.own}
-			tenant.own.Tenant = name
+			tenant = &restoration{restorer: r, goal: g}
 		}
+		g.amended.giveTo(s)
 		of := tenant
 		before := lastDone
 		done := make(chan struct{})
@@ -117,23 +128,6 @@ func (r *restorer) pass(ctx context.Context, as map[string]string) error {
 	return errors.Join(working.Wait(), err)
 }
 
-// Foresee names the tenants that Restore would have to create, and could not. It changes nothing.
-func (c Cluster) Foresee(ctx context.Context, b *Backup, as map[string]string) error {
-	var failures []error
-	for _, tenant := range slices.Sorted(maps.Keys(b.uncreatable)) {
-		if name, wanted := as[tenant]; wanted {
-			_, err := c.glance(ctx, name)
-			if errors.Is(err, client.ErrTenantNotFound) {
-				err = b.uncreatable[tenant]
-			}
-			if err != nil {
-				failures = append(failures, fmt.Errorf("tenant %s: %w", name, err))
-			}
-		}
-	}
-	return errors.Join(failures...)
-}
-
 // commitsAtOnce of one tenant keep its shard busy while each waits for its disks.
 const commitsAtOnce = 4
 
@@ -147,7 +141,7 @@ func (w *writer) commitAll(ctx context.Context, tenant *pb.Tenant, commits []*ba
 			if sound.Err() != nil {
 				return sound.Err()
 			}
-			answers[i], err = w.commitTo(ctx, tenant, b.ops) // One that has begun is awaited, even if another fails.
+			answers[i], err = w.put(ctx, tenant, b.ops) // One that has begun is awaited, even if another fails.
 			return err
 		})
 	}

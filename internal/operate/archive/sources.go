@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"tidewell.dev/homeport/client"
+	"tidewell.dev/homeport/internal/index"
 	"tidewell.dev/homeport/internal/limits"
 	"tidewell.dev/homeport/internal/operate/snapshot"
 	pb "tidewell.dev/homeport/proto/homeportv1"
@@ -52,15 +53,25 @@ func (s *source) begin(ctx context.Context) (*snapshot.Snapshot, error) {
 	return s.reader.Including(ctx, s.tenant)
 }
 
-// addHistory completes a tenant from a listing. One whose history cannot be read is still worth saving, and is then
-// known by its last write alone.
-func (s *source) addHistory(ctx context.Context) {
+// describeAgain follows the beginning of a snapshot. It fails with snapshot.ErrBroken if the tenant's indexes have
+// changed since it was last described, because the records may then not fit them. A tenant that cannot be described is
+// still worth saving, and is then known by its last write alone.
+func (s *source) describeAgain(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, regionWait)
 	defer cancel()
-	response, err := s.region.Do(ctx, latestTenant(s.tenant.Name, ""))
-	if err == nil && sameTenant(s.tenant, response.GetTenant()) {
-		s.tenant.History = response.GetTenant().History
+	response, _ := s.region.Do(ctx, latestTenant(s.tenant.Name, ""))
+	was, now := s.tenant, response.GetTenant()
+	if now == nil || !sameTenant(was, now) {
+		return nil
 	}
+	unchanged := maps.EqualFunc(definitionsOf(was), definitionsOf(now), index.Same)
+	was.History, was.Numbers = now.History, now.Numbers
+	was.OwnQuota, was.MaxBytes = now.OwnQuota, now.MaxBytes
+	was.Indexes = now.Indexes
+	if !unchanged {
+		return snapshot.ErrBroken
+	}
+	return nil
 }
 
 // weighRival tells a move between the two listings from a takeover, whose higher epoch may lack the other's writes.

@@ -3,6 +3,8 @@ package archive
 import (
 	"context"
 	"errors"
+	"sync/atomic"
+	"time"
 
 	"tidewell.dev/homeport/client"
 	pb "tidewell.dev/homeport/proto/homeportv1"
@@ -14,6 +16,8 @@ type writer struct {
 	held, sent window
 	done       counter
 	made       receipts
+	// nodeAhead is how far a node's calendar is ahead of this machine's, once one has been asked.
+	nodeAhead atomic.Pointer[time.Duration]
 }
 
 func (c Cluster) newWriter() *writer {
@@ -59,6 +63,20 @@ func (w *writer) commitTo(
 		return err
 	})
 	return saved, err
+}
+
+// put commits the operations, in halves if need be: only the cluster knows how much they replace. It returns the answer
+// to the last commit.
+func (w *writer) put(ctx context.Context, tenant *pb.Tenant, ops []*pb.Op) (*pb.CommitResponse, error) {
+	saved, err := w.commitTo(ctx, tenant, ops)
+	half := len(ops) / 2
+	if !errors.Is(err, client.ErrTooLarge) || half == 0 {
+		return saved, err
+	}
+	if _, err := w.put(ctx, tenant, ops[:half]); err != nil {
+		return nil, err
+	}
+	return w.put(ctx, tenant, ops[half:])
 }
 
 // underEpoch has a write name the tenant's epoch, which no later tenant of its name can have.

@@ -1,6 +1,7 @@
 package rest
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/json"
 	"errors"
@@ -107,6 +108,13 @@ func (n *namedIndexes) decode(decoder *json.Decoder) error {
 	}
 	_, err := decoder.Token()
 	return err
+}
+
+// DecodeIndexes reads the "indexes" of a tenant's creation from one JSON value, for a program that has them in a file.
+func DecodeIndexes(value []byte) ([]*pb.NamedIndex, error) {
+	var indexes namedIndexes
+	err := indexes.decode(json.NewDecoder(bytes.NewReader(value)))
+	return indexes, err
 }
 
 func putIndex(in *input) *pb.Request {

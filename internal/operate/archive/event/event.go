@@ -57,6 +57,12 @@ func (e *Event) EndsGap() bool {
 	return e.UnixMs == 0 && (e.Kind == pb.ChangeReset || e.Kind == pb.ChangeDeleted || e.Kind == pb.ChangeSettings)
 }
 
+// ChangesOneSetting reports whether the event is of a quota, an index or a home. Such an event may come between the
+// records of a copy, which goes on after it.
+func (e *Event) ChangesOneSetting() bool {
+	return e.Kind == pb.ChangeQuota || e.Kind == pb.ChangeIndex || e.Kind == pb.ChangeHomes
+}
+
 // FirstSeq is that of a write, or of the first that a digest stands for.
 func (e *Event) FirstSeq() uint64 { return cmp.Or(e.From, e.Seq) }
 

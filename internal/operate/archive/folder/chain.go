@@ -15,16 +15,14 @@ type Link struct {
 // Chain is a generation from its beginning. Each file follows the one before it, unless a hole lies between.
 //
 // A folder has more files than its chains: the parts of a merged file stay for a while, and a writer that finds a
-// hole may go on from the file before it.
+// hole may go on from the file before it (Summary.Abandoned).
 type Chain []Link
 
 // Load follows a generation back from its last file. Of the sound files with one number it takes the most merged.
 func Load(dir string, g Generation) (chain Chain, _ error) {
 	id := g.ID()
 	for number := g.LastNumber(); number != 0; {
-		for len(g) > 0 && g[len(g)-1].Number > number {
-			g = g[:len(g)-1]
-		}
+		g = g.UpTo(number)
 		link, err := linkAt(dir, g, number)
 		if err != nil {
 			return nil, err
@@ -84,6 +82,14 @@ func (c Chain) Last() *File {
 		}
 	}
 	return nil
+}
+
+// Unbroken returns the links before the first hole.
+func (c Chain) Unbroken() Chain {
+	if first := slices.IndexFunc(c, func(link Link) bool { return link.Hole != nil }); first >= 0 {
+		return c[:first]
+	}
+	return c
 }
 
 // Newest returns the last sound file of a generation, or nil.

@@ -13,13 +13,15 @@ import (
 	"sort"
 	"strings"
 	"sync"
+	"syscall"
 
 	"github.com/klauspost/compress/zstd"
 
 	"tidewell.dev/homeport/internal/operate/archive/event"
 )
 
-// Hole is the error for lines that are gone. Any other failure to read may pass, and says nothing of the archive.
+// Hole is the error for lines that are gone, or that the disk cannot read. Any other failure to read may pass,
+// and says nothing of the archive.
 type Hole struct {
 	// File is a name, or a pattern that the name fits.
 	File string
@@ -62,7 +64,7 @@ func Describe(dir string, name Name) (*File, error) {
 	defer r.Close()
 	info, err := r.file.Stat()
 	if err != nil {
-		return nil, err
+		return nil, r.orDamaged(err)
 	}
 	f.Size = info.Size()
 	footer, err := r.read(block{Offset: f.Size - footerBytes, Size: footerBytes})
@@ -85,6 +87,18 @@ func Describe(dir string, name Name) (*File, error) {
 		return nil, r.damaged(errors.New("it was written under another name"))
 	}
 	return f, nil
+}
+
+// StillExists returns a Hole only if the file's folder is there.
+func (f *File) StillExists() error {
+	_, err := os.Stat(f.path)
+	if !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	if _, err := os.Stat(filepath.Dir(f.path)); err != nil {
+		return err
+	}
+	return &Hole{File: f.Name.String()}
 }
 
 // Reader reads a file's tenants. It is quickest if they are asked for in the order of their names.
@@ -116,6 +130,14 @@ func (r *Reader) open() (err error) {
 	r.file, err = os.Open(r.path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return &Hole{File: r.Name.String()}
+	}
+	return r.orDamaged(err)
+}
+
+// orDamaged makes a Hole of the errors by which a disk or a file system tells of damage.
+func (r *Reader) orDamaged(err error) error {
+	if errors.Is(err, syscall.EIO) || errors.Is(err, syscall.EBADMSG) {
+		return r.damaged(err)
 	}
 	return err
 }
@@ -152,7 +174,7 @@ func (r *Reader) read(b block) ([]byte, error) {
 	if errors.Is(err, io.EOF) {
 		return nil, r.damaged(io.ErrUnexpectedEOF)
 	}
-	return r.frame[:b.Size], err
+	return r.frame[:b.Size], r.orDamaged(err)
 }
 
 // decode leaves a frame's text in r.lines.

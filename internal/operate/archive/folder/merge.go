@@ -19,9 +19,10 @@ const (
 func (c Chain) NextMerge() []*File {
 	var run []*File
 	var size, busiest int64
+	last := c.Last()
 	for _, link := range c {
 		f := link.File
-		fit := f != nil && f.Size < mergedBytes/2 && f.Busiest < busiestBytes/2
+		fit := f != nil && !last.Frozen(f.Name) && f.Size < mergedBytes/2 && f.Busiest < busiestBytes/2
 		if !fit || len(run) > 0 && f.Name.Level != run[0].Name.Level {
 			run = nil
 			size, busiest = 0, 0

@@ -34,6 +34,14 @@ func (g Generation) ID() uint64 { return g[0].Generation }
 // LastNumber is the highest that a file has.
 func (g Generation) LastNumber() uint64 { return g[len(g)-1].Number }
 
+// UpTo returns the names that have no higher number. That may be none.
+func (g Generation) UpTo(number uint64) Generation {
+	for len(g) > 0 && g.LastNumber() > number {
+		g = g[:len(g)-1]
+	}
+	return g
+}
+
 // List returns the generations in a folder, oldest first. It ignores files that are not an archive's.
 func List(dir string) ([]Generation, error) {
 	entries, err := os.ReadDir(dir)

@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"io"
 	"path/filepath"
+	"slices"
 	"sync"
 
 	"github.com/klauspost/compress/zstd"
@@ -50,6 +51,14 @@ type Summary struct {
 	Busiest int64 `json:"busiest_bytes"`
 	// CopyDue says that the generation has a flaw, which only a new one mends.
 	CopyDue bool `json:"copy_due,omitempty"`
+	// Abandoned has the last number of each chain that was given up for a hole, in order to read its writes again. The
+	// logs may no longer have had them all, so such a chain is kept for as long as its generation.
+	Abandoned []uint64 `json:"abandoned,omitempty"`
+}
+
+// Frozen reports whether an abandoned chain may need a file, which must then be neither merged nor deleted.
+func (s Summary) Frozen(name Name) bool {
+	return slices.ContainsFunc(s.Abandoned, func(last uint64) bool { return name.Number <= last })
 }
 
 // Part is how far one partition of the feed has been read.

@@ -41,19 +41,30 @@ func (p *pageOfLines) spell(page *pb.ChangesResponse, dates *calendar, before in
 	*p = pageOfLines{ChangesResponse: page, text: p.text[:0], runs: p.runs[:0], through: before}
 	p.earliest, p.latest = dates.hear(page.UnixMs)
 	if pb.LagKnown(page.LagSeconds) {
-		p.through = p.earliest - int64(math.Round(page.LagSeconds*1000))
+		// A lag is only an upper bound, so it takes back nothing that an earlier page has shown.
+		p.through = max(before, p.earliest-int64(math.Round(page.LagSeconds*1000)))
 	}
 	for _, item := range page.Items {
 		for _, c := range byTenant(item) {
 			arrival := event.Arrival{After: before, By: p.latest}
 			if until, isDamaged := damaged[c.Tenant]; isDamaged {
 				arrival.After = until
+				c = endingGap(c)
 			}
 			p.text = event.Append(p.text, c, arrival)
 			p.runs = append(p.runs, tenantsRun{c.Tenant, len(p.text)})
 			p.count(c)
 		}
 	}
+}
+
+// endingGap takes an item of a tenant that the feed has been leaving out. Its deletion loses its date, so that a reader
+// knows that writes may be missing before it.
+func endingGap(c *pb.Change) *pb.Change {
+	if c.Kind == pb.ChangeDeleted {
+		return &pb.Change{Kind: c.Kind, Tenant: c.Tenant}
+	}
+	return c
 }
 
 // byTenant splits an item that tells of several.

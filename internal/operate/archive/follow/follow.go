@@ -4,8 +4,9 @@
 // may be killed at any instant.
 //
 // A recorder (recorder.go) fills one generation. Follower (this file) decides which generations run: it starts a new
-// one now and then, ends the one before once that has reached the new one's copy, and deletes those that are too old.
-// After a start, or after damage, it finds where each can go on from (resume.go). One folder has one writer (claim.go).
+// one now and then, ends the one before once that has reached the new one's copy, and deletes those that are too old
+// (prune.go). After a start, or after damage, it finds where each can go on from (resume.go). One folder has one
+// writer (claim.go).
 package follow
 
 import (
@@ -14,8 +15,6 @@ import (
 	"errors"
 	"fmt"
 	"iter"
-	"os"
-	"path/filepath"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -47,7 +46,7 @@ type Follower struct {
 	// Cluster is the cluster's name, if that is known.
 	Cluster string
 	Dir     string
-	// Keep is how long after its start a generation is deleted, if a later one is whole.
+	// Keep is how long after its start a generation is deleted, if the later ones have the last six sevenths of that.
 	Keep time.Duration
 	// Warn is told of each fault that the follower goes on from. It is called from any goroutine.
 	Warn func(string)
@@ -57,8 +56,8 @@ type Follower struct {
 	counts   counts
 	// running has the recorders, oldest first. Only Run's goroutine changes it.
 	running atomic.Pointer[[]*recorder]
-	// started has the Summary.Started of generations that have ended.
-	started map[uint64]int64
+	// ended has the last sound file of generations that have ended.
+	ended map[uint64]*folder.File
 	// suspects has the names of the files in which a merge met damage.
 	suspects sync.Map
 }
@@ -87,10 +86,9 @@ func (f *Follower) Progress() Progress {
 		Gaps: c.gaps.Load(), Failures: c.failures.Load(),
 	}
 	for _, r := range f.recorders() {
-		saved := r.saved()
-		p.Copying = saved.Copied == 0
-		if through := time.UnixMilli(saved.Through()); !p.Copying && through.After(p.Through) {
-			p.Through, p.Damaged = through, len(saved.Damaged)
+		p.Copying = r.saved().Copied == 0
+		if saved := r.restorable(); saved != nil && time.UnixMilli(saved.Through()).After(p.Through) {
+			p.Through, p.Damaged = time.UnixMilli(saved.Through()), len(saved.Damaged)
 		}
 	}
 	return p
@@ -111,7 +109,7 @@ func (f *Follower) Run(ctx context.Context) error {
 		return err
 	}
 	defer release()
-	f.started = map[uint64]int64{}
+	f.ended = map[uint64]*folder.File{}
 	for ctx.Err() == nil {
 		err := f.record(ctx)
 		switch {
@@ -147,6 +145,7 @@ func (f *Follower) record(ctx context.Context) error {
 	ctx, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
 	running, next, err := f.resume(ctx)
+	f.running.Store(new(running))
 	if err != nil {
 		return err
 	}
@@ -188,42 +187,8 @@ func (f *Follower) copyIsDue(running []*recorder) bool {
 	}
 	saved := running[0].saved()
 	period := min(f.Keep/generationsKept, longestGeneration)
+	// The next copy should be whole a period after this one began, so that this one can be deleted on time.
+	wait := max(period-2*time.Duration(saved.Copied-saved.Started)*time.Millisecond, period/2)
 	now, known := f.calendar.earliest()
-	return saved.Copied != 0 && (saved.CopyDue || known && now-saved.Copied >= period.Milliseconds())
-}
-
-func (f *Follower) prunePeriod() time.Duration { return min(reviewPeriod, f.Keep/100) }
-
-// prune deletes the generations that would be older than Keep by its next call, of those before the oldest that runs.
-func (f *Follower) prune(oldestRunning uint64) {
-	now, known := f.calendar.earliest()
-	generations, err := folder.List(f.Dir)
-	if !known || err != nil { // A recorder reports a folder that cannot be listed.
-		return
-	}
-	expired := 0
-	for i, g := range generations {
-		if g.ID() < oldestRunning && f.startOf(g) != 0 && now-f.startOf(g) >= (f.Keep-f.prunePeriod()).Milliseconds() {
-			expired = i + 1
-		}
-	}
-	for _, g := range generations[:expired] {
-		for _, name := range slices.Backward(g) { // What a crash leaves is then a whole beginning.
-			if err := os.Remove(filepath.Join(f.Dir, name.String())); err != nil {
-				f.failed("an old file cannot be deleted: %v", err)
-				return
-			}
-		}
-		delete(f.started, g.ID())
-	}
-}
-
-// startOf returns zero for a generation that has no sound file. That goes with the next.
-func (f *Follower) startOf(g folder.Generation) int64 {
-	if f.started[g.ID()] == 0 {
-		if file, _ := folder.Newest(f.Dir, g); file != nil {
-			f.started[g.ID()] = file.Started
-		}
-	}
-	return f.started[g.ID()]
+	return saved.Copied != 0 && (saved.CopyDue || known && now-saved.Copied >= wait.Milliseconds())
 }

@@ -1,7 +1,6 @@
 package follow
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"os"
@@ -36,7 +35,19 @@ func (m *model) files() (names []folder.Name) {
 
 func (m *model) path(name folder.Name) string { return filepath.Join(m.dir, name.String()) }
 
-func (m *model) lastFile() folder.Name { return m.files()[len(m.files())-1] }
+func (m *model) text(name folder.Name) string {
+	compressed, _ := os.ReadFile(m.path(name))
+	text, err := zstd.DecodeTo(nil, compressed)
+	if err != nil {
+		m.Fatalf("%v: %v", name, err)
+	}
+	return string(text)
+}
+
+func (m *model) lastFile() folder.Name {
+	files := m.files()
+	return files[len(files)-1]
+}
 
 func (m *model) versions(tenant, key string) (told []string) {
 	a, err := past.Open(m.dir)
@@ -439,9 +450,8 @@ func TestADeletedTenantLeavesWithinKeep(t *testing.T) {
 		m.has(time.Now().Add(-m.keep*6/7+3*time.Second), "acme")
 		stop()
 		for _, name := range m.files() {
-			compressed, _ := os.ReadFile(m.path(name))
-			if text, err := zstd.DecodeTo(nil, compressed); err != nil || bytes.Contains(text, []byte("secret")) {
-				m.Errorf("%v has %s: %v", name, text, err)
+			if text := m.text(name); strings.Contains(text, "secret") {
+				m.Errorf("%v has %s", name, text)
 			}
 		}
 	})

@@ -3,6 +3,7 @@ package follow
 import (
 	"bytes"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"iter"
@@ -40,6 +41,15 @@ type model struct {
 	// damaged tenants are left out of resets.
 	damaged  map[string]bool
 	warnings []string
+	// erases has the feed keep back the writes of deleted tenants, as a cluster's does. erased has each that it did.
+	erases bool
+	erased []happening
+	// interrupts puts a change of quota between each reset and its records.
+	interrupts bool
+	// overstated is added to each page's lag.
+	overstated time.Duration
+	// slowCopies is how long a new reader's lag stays unknown.
+	slowCopies time.Duration
 }
 
 type happening struct {
@@ -48,10 +58,17 @@ type happening struct {
 	at int64
 }
 
+func (h happening) isDeletedBy(later happening) bool {
+	return later.Kind == pb.ChangeDeleted && later.Tenant == h.Tenant
+}
+
 type state struct {
 	creation, seq uint64
 	records       map[string]string
 	quota         *uint64
+	// indexes has the field of each, and moved says that its home is West.
+	indexes map[string]string
+	moved   bool
 }
 
 func newModel(t *testing.T) *model {
@@ -64,11 +81,19 @@ func newModel(t *testing.T) *model {
 func applyTo(tenants map[string]*state, c *pb.Change) {
 	switch t := tenants[c.Tenant]; c.Kind {
 	case pb.ChangeReset:
-		tenants[c.Tenant] = &state{creation: c.Tenants[0].Creation, records: map[string]string{}}
+		tenants[c.Tenant] = &state{creation: c.Tenants[0].Creation, records: map[string]string{}, indexes: map[string]string{}}
 	case pb.ChangeDeleted:
 		delete(tenants, c.Tenant)
 	case pb.ChangeQuota:
 		t.quota = c.Tenants[0].MaxBytes
+	case pb.ChangeHomes:
+		t.moved = c.Tenants[0].Home == pb.West
+	case pb.ChangeIndex:
+		x := c.Tenants[0].Indexes[0]
+		delete(t.indexes, x.Name)
+		if len(x.Fields) > 0 {
+			t.indexes[x.Name] = x.Fields[0]
+		}
 	case pb.ChangeWrite:
 		t.seq = c.Seq
 		for _, op := range c.Ops {
@@ -89,10 +114,17 @@ func (m *model) happen(c *pb.Change) {
 }
 
 func (s *state) describe(name string) *pb.Tenant {
-	return &pb.Tenant{
+	t := &pb.Tenant{
 		Name: name, Home: pb.East, FirstHome: pb.East, Creation: s.creation, Epoch: s.creation, Seq: s.seq,
 		Records: uint64(len(s.records)), Token: fmt.Sprint(s.creation, "-", s.seq), OwnQuota: s.quota != nil, MaxBytes: s.quota,
 	}
+	if s.moved {
+		t.Home = pb.West
+	}
+	for name, field := range s.indexes {
+		t.Indexes = append(t.Indexes, &pb.Index{Name: name, Fields: []string{field}})
+	}
+	return t
 }
 
 func (m *model) create(name string) {
@@ -150,8 +182,12 @@ func (m *model) Status(context.Context, *pb.StatusRequest) (*pb.StatusResponse, 
 
 func (m *model) Follow(ctx context.Context, q *pb.ChangesRequest) iter.Seq2[*pb.ChangesResponse, error] {
 	return func(yield func(*pb.ChangesResponse, error) bool) {
+		began := time.Now()
 		for cursor := q.Cursor; pause(ctx, 330*time.Millisecond); {
 			page := m.page(q, cursor)
+			if q.Cursor == "" && time.Since(began) < m.slowCopies {
+				page.LagSeconds = 1e9
+			}
 			if cursor = page.Next; !yield(page, nil) {
 				return
 			}
@@ -164,7 +200,7 @@ func (m *model) Follow(ctx context.Context, q *pb.ChangesRequest) iter.Seq2[*pb.
 func (m *model) page(q *pb.ChangesRequest, cursor string) *pb.ChangesResponse {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	page := &pb.ChangesResponse{UnixMs: time.Now().UnixMilli(), LagSeconds: 0.001}
+	page := &pb.ChangesResponse{UnixMs: time.Now().UnixMilli(), LagSeconds: 0.001 + m.overstated.Seconds()}
 	wants := func(name string) bool { return pb.PartitionOf(name, q.Partitions) == q.Partition }
 	parts := strings.Split(cursor, " ")
 	place, _ := strconv.Atoi(parts[0])
@@ -172,13 +208,18 @@ func (m *model) page(q *pb.ChangesRequest, cursor string) *pb.ChangesResponse {
 	for _, name := range parts[1:] {
 		due[name] = true
 	}
-	for _, h := range m.log[place:] {
+	for i, h := range m.log[place:] {
 		switch {
 		case !wants(h.Tenant) || due[h.Tenant]:
 		case cursor == "" || place < m.trimmed:
-			if h.Kind != pb.ChangeQuota {
+			if !(&event.Event{Kind: h.Kind}).ChangesOneSetting() {
 				due[h.Tenant] = true
 			}
+		case m.erases && h.Kind == pb.ChangeWrite && slices.ContainsFunc(m.log[place+i:], h.isDeletedBy):
+			m.erased = append(m.erased, h)
+			page.Items = append(page.Items, &pb.Change{
+				Kind: pb.ChangeErased, Tenant: h.Tenant, Epoch: h.Epoch, Seq: h.Seq, UnixMs: h.UnixMs,
+			})
 		default:
 			page.Items = append(page.Items, h.Change)
 		}
@@ -187,6 +228,9 @@ func (m *model) page(q *pb.ChangesRequest, cursor string) *pb.ChangesResponse {
 		switch t := m.now[name]; {
 		case m.damaged[name]:
 			page.Damaged = append(page.Damaged, name)
+		case t != nil && m.interrupts:
+			quota := &pb.Change{Kind: pb.ChangeQuota, Tenant: name, UnixMs: page.UnixMs, Tenants: []*pb.Tenant{t.describe(name)}}
+			page.Items = append(page.Items, slices.Insert(t.reset(name), 1, quota)...)
 		case t != nil:
 			page.Items = append(page.Items, t.reset(name)...)
 		case cursor != "":
@@ -256,17 +300,30 @@ func (m *model) restore(at time.Time, names ...string) (map[string]*state, error
 		switch _, record, _ := event.Parse(name, line); {
 		case !kept:
 		case record.Key == "":
-			tenants[name] = &state{seq: seq, records: map[string]string{}}
-			if _, rest, has := bytes.Cut(line, []byte(`"max_bytes":`)); has {
-				tenants[name].quota = new(uint64)
-				fmt.Sscanf(string(rest), "%d", tenants[name].quota)
-			}
+			tenants[name] = m.parseOwnLine(line, seq)
 		default:
 			document, _ := archive.DocumentOf(line)
 			tenants[name].records[record.Key] = string(document)
 		}
 	}
 	return tenants, errors.Join(moment.LeftOut...)
+}
+
+func (m *model) parseOwnLine(line []byte, seq uint64) *state {
+	var own struct {
+		Home     string
+		MaxBytes *uint64 `json:"max_bytes"`
+		Indexes  map[string]struct{ Fields []string }
+	}
+	if err := json.Unmarshal(line, &own); err != nil {
+		m.Fatal(err)
+	}
+	s := &state{seq: seq, records: map[string]string{}, indexes: map[string]string{}}
+	s.quota, s.moved = own.MaxBytes, own.Home == "west"
+	for name, x := range own.Indexes {
+		s.indexes[name] = x.Fields[0]
+	}
+	return s
 }
 
 func (s *state) String() string {
@@ -277,7 +334,7 @@ func (s *state) String() string {
 	if s.quota != nil {
 		quota = *s.quota
 	}
-	return fmt.Sprintf("seq %d, quota %d, %q", s.seq, quota, s.records)
+	return fmt.Sprintf("seq %d, quota %d, moved %v, indexes %q, %q", s.seq, quota, s.moved, s.indexes, s.records)
 }
 
 // truth returns the tenants as they really were.

@@ -55,6 +55,16 @@ func (r *recorder) saved() folder.Summary {
 	return r.durable
 }
 
+// restorable returns the summary of the last file that every tenant can be restored from, or nil.
+func (r *recorder) restorable() *folder.Summary {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if last := r.chain.Unbroken().Last(); last != nil && last.Copied != 0 {
+		return &last.Summary
+	}
+	return nil
+}
+
 // start calls fail with whatever ends the work, before stop does.
 func (r *recorder) start(ctx context.Context, fail func(error)) {
 	ctx, r.cancel = context.WithCancel(ctx)
@@ -151,9 +161,9 @@ func (r *recorder) writeFiles(ctx context.Context) error {
 func (r *recorder) persist(ctx context.Context, b *batch) error {
 	for attempt := 0; ; attempt++ {
 		err := r.write(b)
-		switch {
-		case err == nil:
-			return nil
+		switch _, isHole := errors.AsType[*folder.Hole](err); {
+		case err == nil || isHole:
+			return err
 		case errors.Is(err, fs.ErrExist):
 			return ErrTaken
 		case attempt%attemptsAWarning == 0:
@@ -172,10 +182,14 @@ func (r *recorder) write(b *batch) error {
 	r.number++ // A name is used once, even by a file that fails.
 	name, summary := folder.Name{Generation: r.id, Number: r.number}, b.summary
 	summary.After = 0
-	if last := r.chain.Last(); last != nil {
-		summary.After = last.Name.Number
-	}
+	last := r.chain.Last()
 	r.mu.Unlock()
+	if last != nil {
+		summary.After = last.Name.Number
+		if err := last.StillExists(); err != nil { // An empty folder may have taken the place of this one.
+			return err
+		}
+	}
 	file, err := folder.Write(r.Dir, name, summary, func(w *folder.Writer) error {
 		for _, tenant := range slices.Sorted(maps.Keys(b.tenants)) {
 			for lines := range b.linesOf(tenant) {

@@ -62,6 +62,11 @@ func (f *Follower) reopen(ctx context.Context, g folder.Generation, later []*rec
 	}
 	summary := chain.Last().Summary
 	summary.CopyDue = summary.CopyDue || flawed
+	summary.Abandoned = last.Abandoned
+	// A kill leaves one unfinished file, which is of no use. Files that cannot be read today may be readable tomorrow.
+	if from := chain.Last().Name.Number; last.Name.Number > from || g.LastNumber() > from+1 {
+		summary.Abandoned = append(slices.Clone(last.Abandoned), g.LastNumber())
+	}
 	return f.newRecorder(g.ID(), g.LastNumber(), chain, summary), nil
 }
 
@@ -88,14 +93,15 @@ func (f *Follower) loadVerified(g folder.Generation) (folder.Chain, error) {
 	return chain, err
 }
 
-// mend returns the chain to go on from. If the logs still have all that followed its first hole, that is the part before
-// the hole, and the rest is read again. Otherwise the rest is kept for the tenants that the hole spares, and is flawed.
+// mend returns the chain to go on from. If the logs still reach back to its first hole, that is the part before the
+// hole, and the rest is read again. Otherwise the rest goes on for the tenants that the hole spares, and is flawed.
 func (f *Follower) mend(ctx context.Context, chain folder.Chain) (_ folder.Chain, flawed bool) {
-	first := slices.IndexFunc(chain, func(link folder.Link) bool { return link.Hole != nil })
-	if first < 0 {
+	sound := chain.Unbroken()
+	first := len(sound)
+	if first == len(chain) {
 		return chain, false
 	}
-	sound, hole := chain[:first], chain[first].Hole
+	hole := chain[first].Hole
 	if chain[first:].Last() == nil { // A kill leaves such an end.
 		f.Warn(hole.Error() + "; going on from the file before it")
 		return sound, false

@@ -18,8 +18,13 @@ const spareFor = 5 * time.Minute
 // tidy merges a generation's files, deletes those that are spare, and looks for any that are missing or are not its own.
 func (r *recorder) tidy(ctx context.Context) error {
 	spareSince := map[folder.Name]time.Time{}
+	var failed time.Time
 	for pause(ctx, reviewPeriod) {
-		err := errors.Join(r.review(spareSince), r.merge(ctx))
+		err := r.review(spareSince)
+		failedLately := time.Since(failed) < attemptsAWarning*filePeriod
+		if err == nil && !failedLately {
+			err = r.merge(ctx)
+		}
 		if hole, isHole := errors.AsType[*folder.Hole](err); isHole {
 			r.suspects.Store(hole.File, true)
 			return hole
@@ -27,9 +32,9 @@ func (r *recorder) tidy(ctx context.Context) error {
 		if errors.Is(err, ErrTaken) {
 			return ErrTaken
 		}
-		if err != nil && ctx.Err() == nil {
+		if err != nil && ctx.Err() == nil && !failedLately {
 			r.failed("the archive's files cannot be tidied just now: %v", err)
-			pause(ctx, attemptsAWarning*filePeriod)
+			failed = time.Now()
 		}
 	}
 	return nil
@@ -55,12 +60,13 @@ func (r *recorder) review(spareSince map[folder.Name]time.Time) error {
 			delete(listed, link.File.Name)
 		}
 	}
-	if slices.ContainsFunc(chain, func(link folder.Link) bool { return link.Hole != nil }) {
+	if len(chain.Unbroken()) < len(chain) {
 		return nil // A damaged file is in no chain here, and still serves the tenants whose blocks are sound.
 	}
 	for name := range listed {
 		switch since, known := spareSince[name]; {
 		case name.Number > chain.Last().Name.Number: // It has been written since the chain was looked at.
+		case chain.Last().Frozen(name):
 		case !known:
 			spareSince[name] = time.Now()
 		case time.Since(since) >= spareFor:

@@ -1,6 +1,7 @@
 package past
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -34,13 +35,9 @@ const mostWorkers = 8
 
 // backup is one call of Backup.
 type backup struct {
-	at   int64
-	last *folder.File
-	// links are the generation's. Only the first bearing ones can have events up to the time.
-	links   []link
-	bearing int
-	// next opens the following generation, which only a hole calls for.
-	next     func() *generation
+	at int64
+	// sources are the chains that have the time. A tenant comes from the first that has it whole.
+	sources  []*source
 	progress func(int)
 
 	mu       sync.Mutex
@@ -50,25 +47,35 @@ type backup struct {
 	leftOut map[string]error
 }
 
+// source is a chain that has the time.
+type source struct {
+	*generation
+	// bearing counts the first links, which alone can have events up to the time.
+	bearing int
+	// next opens the following generation, which only a hole calls for.
+	next func() *generation
+}
+
 // Backup writes the named tenants as they were at a time, or all that existed then. It calls progress after each.
 func (a *Archive) Backup(ctx context.Context, to io.Writer, at time.Time, names []string, progress func(int)) (*Moment, error) {
-	g, err := a.generationAt(at.UnixMilli())
+	b := &backup{at: at.UnixMilli(), progress: progress, seqs: map[string]uint64{}, leftOut: map[string]error{}}
+	generations, err := a.generationsAt(b.at)
+	for _, g := range generations {
+		defer g.close()
+		next := &generation{}
+		defer func() { next.close() }()
+		s := &source{generation: g, bearing: len(g.links)}
+		s.next = sync.OnceValue(func() *generation {
+			next = a.after(g)
+			return next
+		})
+		if later := slices.IndexFunc(g.links, func(l link) bool { return l.after >= b.at+event.ToleranceMs }); later >= 0 {
+			s.bearing = later
+		}
+		b.sources = append(b.sources, s)
+	}
 	if err != nil {
 		return nil, err
-	}
-	defer g.close()
-	next := &generation{}
-	defer func() { next.close() }()
-	b := &backup{
-		at: at.UnixMilli(), last: g.last, links: g.links, bearing: len(g.links), progress: progress,
-		seqs: map[string]uint64{}, leftOut: map[string]error{},
-	}
-	b.next = sync.OnceValue(func() *generation {
-		next = a.after(g)
-		return next
-	})
-	if later := slices.IndexFunc(g.links, func(l link) bool { return l.after >= b.at+event.ToleranceMs }); later >= 0 {
-		b.bearing = later
 	}
 	err = archive.Compose(to, at, func(c *archive.Composer) error {
 		b.composer = c
@@ -111,7 +118,7 @@ func (b *backup) addAll(ctx context.Context) error {
 // bounds cuts all names into ranges that have about as many blocks each.
 func (b *backup) bounds(ranges int) []string {
 	var firsts []string
-	for _, l := range b.links[:b.bearing] {
+	for _, l := range b.sources[0].links[:b.sources[0].bearing] {
 		if l.reader != nil {
 			firsts = append(firsts, l.reader.FirstOfEachBlock()...)
 		}
@@ -133,15 +140,31 @@ func (b *backup) leaveOut(why error) {
 // worker works out one tenant after another, with readers of its own.
 type worker struct {
 	*backup
-	links []link
+	readings []reading
+	records  *records
+}
+
+// reading is a worker's readers of a source.
+type reading struct {
+	// leftOut is the Summary.Damaged of the last link that has one.
+	leftOut map[string]int64
+	links   []link
 	// witnesses returns the links that come after those which bear on the time.
 	witnesses func() []link
-	records   *records
 }
 
 func (b *backup) newWorker() *worker {
-	w := &worker{backup: b, links: fork(b.links[:b.bearing]), records: newRecords()}
-	w.witnesses = sync.OnceValue(func() []link { return fork(slices.Concat(b.links[b.bearing:], b.next().links)) })
+	w := &worker{backup: b, records: newRecords()}
+	for _, s := range b.sources {
+		witnesses := sync.OnceValue(func() []link { return fork(slices.Concat(s.links[s.bearing:], s.next().links)) })
+		r := reading{links: fork(s.links[:s.bearing]), witnesses: witnesses}
+		for _, l := range r.links {
+			if l.reader != nil {
+				r.leftOut = l.reader.Damaged
+			}
+		}
+		w.readings = append(w.readings, r)
+	}
 	return w
 }
 
@@ -169,55 +192,87 @@ func (w *worker) addRange(ctx context.Context, name, through string) (err error)
 	return ctx.Err()
 }
 
-// tenantAfter returns the next name that the links have, or that the feed has left out.
+// tenantAfter returns the next name that any source has.
 func (w *worker) tenantAfter(name string) (string, error) {
 	first := folder.PastEveryTenant
-	for damaged := range w.last.Damaged {
+	var hiding [][]*folder.Hole
+	for _, r := range w.readings {
+		next, holes, err := r.tenantAfter(name, w.at)
+		if err != nil {
+			return "", err
+		}
+		first = min(first, next)
+		if len(holes) > 0 {
+			hiding = append(hiding, holes)
+		}
+	}
+	if len(hiding) == len(w.readings) {
+		for _, hole := range hiding[0] {
+			w.leaveOut(fmt.Errorf("%w for any tenant that began in it: %w", ErrNotKept, hole))
+		}
+	}
+	return first, nil
+}
+
+// tenantAfter returns the next name that the links have, or that the feed has left out, and the holes that may hide an
+// earlier one.
+func (r reading) tenantAfter(name string, at int64) (first string, holes []*folder.Hole, _ error) {
+	first = folder.PastEveryTenant
+	for damaged := range r.leftOut {
 		if damaged > name {
 			first = min(first, damaged)
 		}
 	}
-	for _, l := range w.links {
+	for _, l := range r.links {
 		next, err := folder.PastEveryTenant, error(l.hole)
 		if l.reader != nil {
 			next, err = l.reader.TenantAfter(name)
 		}
 		hole, isHole := errors.AsType[*folder.Hole](err)
 		if err != nil && !isHole {
-			return "", err
+			return "", nil, err
 		}
-		if isHole && l.after < w.at {
-			w.leaveOut(fmt.Errorf("%w for any tenant that began in it: %w", ErrNotKept, hole))
+		if isHole && l.after < at {
+			holes = append(holes, hole)
 		}
 		first = min(first, next)
 	}
-	return first, nil
+	return first, holes, nil
 }
 
 // add takes what is wrong with a tenant that did not exist at the time, which may be nothing.
 func (w *worker) add(name string, ifAbsent error) error {
-	t := &tenantAt{at: w.at, records: w.records}
-	if err := w.records.clear(); err != nil {
-		return err
-	}
-	err := visit(w.links, name, t)
-	if err == nil && t.doubt != nil && t.broken == nil && !t.ended {
-		err = visit(w.witnesses(), name, witness{t})
-	}
-	if err != nil {
-		return fmt.Errorf("tenant %s: %w", name, err)
-	}
-	flaw := t.verdict(name, w.last)
-	if flaw == nil && t.settings != nil {
-		return w.compose(name, t)
-	}
-	if flaw == nil {
-		flaw = ifAbsent
+	var flaw error
+	for _, r := range w.readings {
+		t := &tenantAt{at: w.at, records: w.records}
+		if err := r.workOut(name, t); err != nil {
+			return fmt.Errorf("tenant %s: %w", name, err)
+		}
+		verdict := t.verdict(name, r.leftOut)
+		if verdict == nil && t.settings != nil {
+			return w.compose(name, t)
+		}
+		if verdict == nil {
+			flaw = ifAbsent
+			break
+		}
+		flaw = cmp.Or(flaw, verdict)
 	}
 	if flaw != nil {
 		w.leaveOut(fmt.Errorf("tenant %s: %w", name, flaw))
 	}
 	return nil
+}
+
+func (r reading) workOut(name string, t *tenantAt) error {
+	if err := t.records.clear(); err != nil {
+		return err
+	}
+	err := visit(r.links, name, t)
+	if err == nil && t.doubt != nil && t.broken == nil && !t.ended {
+		err = t.hearWitnesses(name, r.witnesses())
+	}
+	return err
 }
 
 func (w *worker) compose(name string, t *tenantAt) error {

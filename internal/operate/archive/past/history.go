@@ -2,8 +2,10 @@ package past
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"math"
+	"sync"
 
 	"tidewell.dev/homeport/internal/operate/archive"
 	"tidewell.dev/homeport/internal/operate/archive/event"
@@ -30,16 +32,18 @@ type Version struct {
 // History gives each version of a record, oldest first. Where versions may be missing, it tells lacks why.
 // It reports whether the archive knows the tenant.
 func (a *Archive) History(tenant, key string, take func(Version) error, lacks func(error)) (known bool, _ error) {
-	h := &history{key: key, take: take, lacks: lacks}
-	for i, last := range a.lasts {
-		if last == nil {
+	h := &history{key: key, take: take, lacks: lacks, deleted: map[life]bool{}}
+	h.abandoned = sync.OnceValues(func() (*abandonedWrites, error) { return a.abandonedWrites(tenant, key) })
+	for _, c := range a.chains {
+		last := c.last
+		if last == nil || c.abandoned {
 			continue
 		}
-		g, err := a.open(i)
+		g, err := a.open(c)
 		if err != nil {
 			return false, err
 		}
-		h.opening = true
+		h.overlapMs, h.repeating = max(h.latestMs, cmp.Or(last.Copied, math.MaxInt64)), false
 		err = visit(g.links, tenant, h)
 		g.close()
 		if err == nil {
@@ -66,8 +70,16 @@ type history struct {
 	tenant *pb.Tenant
 	seq    uint64
 	value  []byte
-	// opening says that the generation has had no event yet. Generations overlap, so its first may be old news.
-	opening bool
+	// latestMs is the time of the latest event so far. A generation overlaps the one before, so its events until
+	// overlapMs may be old news.
+	latestMs, overlapMs int64
+	// repeating says that the generation is telling of a tenant whose deletion has been told.
+	repeating bool
+	// deleted has those tenants, and deletedMs is the time of the last deletion.
+	deleted   map[life]bool
+	deletedMs int64
+	// abandoned may have writes that a deletion erased before they were read again.
+	abandoned func() (*abandonedWrites, error)
 
 	// current is the event whose lines are coming, or nil if they are of no interest.
 	current *event.Event
@@ -76,40 +88,69 @@ type history struct {
 	found []byte
 }
 
+// life tells a tenant from others of its name.
+type life struct{ creation, firstEpoch uint64 }
+
+func lifeOf(t *pb.Tenant) life { return life{t.GetCreation(), t.GetFirstEpoch()} }
+
 func (h *history) needsEachWriteAfter() int64 { return math.MinInt64 }
 
 func (h *history) event(e *event.Event) error {
+	h.known, h.latestMs = true, max(h.latestMs, e.Time())
+	if e.ChangesOneSetting() {
+		return nil
+	}
 	if err := h.endCopy(); err != nil {
 		return err
 	}
-	opening := h.opening
-	h.current, h.opening, h.known = nil, false, true
-	switch e.Kind {
-	case pb.ChangeWrite:
-		if e.Seq > h.seq {
-			h.current, h.seq = e, e.Seq
-		}
-	case pb.ChangeErased:
-		if e.Seq == h.seq+1 {
-			h.lacks(fmt.Errorf("the tenant was deleted before the archive had its writes from %s on", Spell(e.Time())))
-		}
-	case pb.ChangeDeleted:
+	h.current = nil
+	switch {
+	case e.Kind == pb.ChangeReset:
+		return h.reset(e)
+	case e.Kind == pb.ChangeDeleted && (h.repeating || e.Time() <= min(h.deletedMs, h.overlapMs)):
+		h.repeating = false
+	case e.Kind == pb.ChangeDeleted:
 		h.tellGap(e, "the tenant was deleted")
+		h.deleted[lifeOf(h.tenant)], h.deletedMs = true, e.Time()
 		h.tenant, h.seq = nil, 0
 		return h.change(Version{UnixMs: e.Time(), Copied: e.EndsGap(), TenantDeleted: true})
-	case pb.ChangeReset:
-		return h.reset(e, opening)
+	case h.repeating || e.Seq <= h.seq:
+	case e.Kind == pb.ChangeWrite:
+		h.current, h.seq = e, e.Seq
+	case e.Kind == pb.ChangeErased:
+		return h.erased(e)
 	}
 	return nil
 }
 
-func (h *history) reset(e *event.Event, opening bool) error {
+func (h *history) erased(e *event.Event) error {
+	abandoned, err := h.abandoned()
+	if err != nil {
+		return err
+	}
+	version, kept := abandoned.versions[writeOf(e)]
+	if !kept && e.Seq == h.seq+1 {
+		h.lacks(fmt.Errorf("the tenant was deleted before the archive had its writes from %s on", Spell(e.Time())))
+	}
+	if kept {
+		h.seq = e.Seq
+	}
+	if version == nil {
+		return nil
+	}
+	h.value = version.Value
+	return h.take(*version)
+}
+
+func (h *history) reset(e *event.Event) error {
 	t, err := e.ParseSettings()
-	same := h.tenant != nil && h.tenant.Creation == t.Creation && h.tenant.FirstEpoch == t.FirstEpoch
+	opening := e.Time() <= h.overlapMs
+	h.repeating = opening && h.deleted[lifeOf(t)]
+	same := h.tenant != nil && lifeOf(h.tenant) == lifeOf(t)
 	switch {
 	case err != nil:
 		return err
-	case same && (e.Seq == h.seq || opening && e.Seq < h.seq):
+	case h.repeating, same && (e.Seq == h.seq || opening && e.Seq < h.seq):
 		return nil
 	case same && e.Seq > h.seq:
 		h.lacks(fmt.Errorf("the tenant's writes %d to %d are in a gap, which ends at %s", h.seq+1, e.Seq, Spell(e.Time())))
@@ -150,7 +191,7 @@ func (h *history) change(v Version) error {
 	return h.take(v)
 }
 
-func (h *history) record(r event.Record) (err error) {
+func (h *history) record(r event.Record) error {
 	e := h.current
 	if e != nil && e.Kind == pb.ChangeReset {
 		h.owed--
@@ -158,16 +199,21 @@ func (h *history) record(r event.Record) (err error) {
 	if e == nil || r.Key != h.key {
 		return nil
 	}
-	var value []byte
-	if !r.Deleted {
-		value, err = archive.DocumentOf(r.Line)
-	}
+	version, err := versionOf(e, r)
 	if err != nil || e.Kind == pb.ChangeReset {
-		h.found = value
+		h.found = version.Value
 		return err
 	}
-	h.value = value
-	return h.take(Version{Value: value, Epoch: e.Epoch, Seq: e.Seq, UnixMs: e.Time(), By: e.By, ReplayOf: e.ReplayOf, Expired: e.Expired})
+	h.value = version.Value
+	return h.take(version)
+}
+
+func versionOf(e *event.Event, r event.Record) (v Version, err error) {
+	v = Version{Epoch: e.Epoch, Seq: e.Seq, UnixMs: e.Time(), By: e.By, ReplayOf: e.ReplayOf, Expired: e.Expired}
+	if !r.Deleted {
+		v.Value, err = archive.DocumentOf(r.Line)
+	}
+	return v, err
 }
 
 func (h *history) hole(hole *folder.Hole, _ link) error {

@@ -20,10 +20,17 @@ import (
 
 // Archive is a folder, as it was when it was opened.
 type Archive struct {
-	dir         string
-	generations []folder.Generation
-	// lasts has each generation's newest sound file, or nil.
-	lasts []*folder.File
+	dir string
+	// chains has each generation's, oldest first, after those that it has abandoned.
+	chains []chain
+}
+
+// chain is the files that lead to one.
+type chain struct {
+	names folder.Generation
+	// last is the newest that is sound, or nil.
+	last      *folder.File
+	abandoned bool
 }
 
 // Open reads only the end of each generation. The folder may be being written.
@@ -35,15 +42,31 @@ func Open(dir string) (*Archive, error) {
 	if len(generations) == 0 {
 		return nil, fmt.Errorf("%s has no archive; `homeport backup --follow` makes one", dir)
 	}
-	a := &Archive{dir: dir, generations: generations}
+	a := &Archive{dir: dir}
 	for _, g := range generations {
 		last, err := folder.Newest(dir, g)
+		if err == nil && last != nil {
+			err = a.addAbandoned(g, last.Abandoned)
+		}
 		if err != nil {
 			return nil, err
 		}
-		a.lasts = append(a.lasts, last)
+		a.chains = append(a.chains, chain{names: g, last: last})
 	}
 	return a, nil
+}
+
+func (a *Archive) addAbandoned(g folder.Generation, ends []uint64) error {
+	for _, end := range ends {
+		last, err := folder.Newest(a.dir, g.UpTo(end))
+		if err != nil {
+			return err
+		}
+		if last != nil {
+			a.chains = append(a.chains, chain{names: g.UpTo(end), last: last, abandoned: true})
+		}
+	}
+	return nil
 }
 
 // Span is some times that an archive has, both ends included. Some tenants may have gaps within it.
@@ -64,7 +87,8 @@ func covers(last *folder.File, at int64) bool {
 
 // Spans returns them in order.
 func (a *Archive) Spans() (spans []Span) {
-	for _, last := range a.lasts {
+	for _, c := range a.chains {
+		last := c.last
 		if last == nil || !covers(last, last.Copied) {
 			continue
 		}
@@ -88,9 +112,9 @@ func (a *Archive) Describe() string {
 	if len(spans) == 0 {
 		text = "it has no whole copy yet"
 	}
-	for i, g := range a.generations {
-		if last := a.lasts[i]; last == nil || last.Name.Number < g.LastNumber() {
-			text += fmt.Sprintf("; the file %s is damaged, or not yet finished", g[len(g)-1])
+	for _, c := range a.chains {
+		if !c.abandoned && (c.last == nil || c.last.Name.Number < c.names.LastNumber()) {
+			text += fmt.Sprintf("; the file %s is damaged, or not yet finished", c.names[len(c.names)-1])
 		}
 	}
 	return text
@@ -99,18 +123,30 @@ func (a *Archive) Describe() string {
 // ErrNotKept means that an archive does not have a time, or does not have a tenant whole at that time.
 var ErrNotKept = errors.New("the archive does not have that time")
 
-// generationAt opens the newest that covers a time.
-func (a *Archive) generationAt(at int64) (*generation, error) {
-	for i, last := range slices.Backward(a.lasts) {
-		if !covers(last, at) {
+// generationsAt opens all that cover a time, newest first. The caller closes them, even after an error.
+func (a *Archive) generationsAt(at int64) (open []*generation, _ error) {
+	var gone error
+	for _, c := range slices.Backward(a.chains) {
+		if !covers(c.last, at) {
 			continue
 		}
-		g, err := a.open(i)
-		if err == nil && !covers(g.last, at) {
+		switch g, err := a.open(c); {
+		case errors.Is(err, ErrNotKept):
+			gone = err
+		case err != nil:
+			return open, err
+		case covers(g.last, at):
+			open = append(open, g)
+		default:
 			g.close()
-			return nil, fmt.Errorf("%w: the file %s has been deleted meanwhile", ErrNotKept, last.Name)
+			gone = fmt.Errorf("%w: the file %s has been deleted meanwhile", ErrNotKept, c.last.Name)
 		}
-		return g, err
+	}
+	if len(open) > 0 {
+		return open, nil
+	}
+	if gone != nil {
+		return nil, gone
 	}
 	why := "is in a gap"
 	switch spans := a.Spans(); {
@@ -138,8 +174,8 @@ type link struct {
 	mayChangeSettings bool
 }
 
-func (a *Archive) open(i int) (*generation, error) {
-	chain, err := folder.Load(a.dir, a.generations[i])
+func (a *Archive) open(c chain) (*generation, error) {
+	chain, err := folder.Load(a.dir, c.names)
 	if err != nil {
 		return nil, err
 	}
@@ -172,9 +208,9 @@ func (a *Archive) open(i int) (*generation, error) {
 
 // after opens the generation that follows one. It is only a witness, so it is empty if it cannot be opened.
 func (a *Archive) after(g *generation) *generation {
-	i := slices.IndexFunc(a.generations, func(names folder.Generation) bool { return names.ID() > g.last.Name.Generation })
+	i := slices.IndexFunc(a.chains, func(c chain) bool { return !c.abandoned && c.names.ID() > g.last.Name.Generation })
 	if i >= 0 {
-		if next, err := a.open(i); err == nil {
+		if next, err := a.open(a.chains[i]); err == nil {
 			return next
 		}
 	}

@@ -3,7 +3,6 @@ package past
 import (
 	"cmp"
 	"fmt"
-	"math"
 	"slices"
 
 	"tidewell.dev/homeport/internal/operate/archive/event"
@@ -34,7 +33,7 @@ type tenantAt struct {
 }
 
 func (t *tenantAt) event(e *event.Event) error {
-	if t.owed > 0 {
+	if t.owed > 0 && !e.ChangesOneSetting() {
 		t.broken = cmp.Or(t.broken, fmt.Errorf("its copy was not finished until after %s", Spell(e.Time())))
 		t.owed = 0
 	}
@@ -165,10 +164,11 @@ func (t *tenantAt) hole(h *folder.Hole, in link) error {
 	return nil
 }
 
-// verdict says why the tenant is not known at the time, once all has been visited. It takes the generation's last file.
-func (t *tenantAt) verdict(name string, last *folder.File) error {
+// verdict says why the tenant is not known at the time, once all has been visited. It takes the tenants that
+// the feed was leaving out when the last of those files was written.
+func (t *tenantAt) verdict(name string, leftOut map[string]int64) error {
 	flaw := cmp.Or(t.broken, t.doubt)
-	if until, damaged := last.Damaged[name]; damaged && (!t.ended && until < t.at || t.owed > 0) {
+	if until, damaged := leftOut[name]; damaged && (!t.ended && until < t.at || t.owed > 0) {
 		flaw = cmp.Or(flaw, gap(until, "until its damaged record is mended"))
 	}
 	if t.owed > 0 {
@@ -179,28 +179,3 @@ func (t *tenantAt) verdict(name string, last *folder.File) error {
 	}
 	return nil
 }
-
-// witness is the visitor for what comes long after the time. The tenant's next write or copy, however late, may show
-// that a hole had none of its writes.
-type witness struct{ t *tenantAt }
-
-func (w witness) event(e *event.Event) error {
-	switch e.Kind {
-	case pb.ChangeWrite, pb.ChangeErased:
-		if w.t.isNext(e) && e.Time() > w.t.at {
-			w.t.doubt = nil
-		}
-	case pb.ChangeReset:
-		if settings, err := e.ParseSettings(); err == nil && w.t.isCopied(settings) {
-			w.t.doubt = nil
-		}
-	case pb.ChangeDeleted:
-	default:
-		return nil
-	}
-	return errEnough
-}
-
-func (witness) record(event.Record) error     { return nil }
-func (witness) hole(*folder.Hole, link) error { return nil }
-func (witness) needsEachWriteAfter() int64    { return math.MinInt64 }

@@ -1,0 +1,269 @@
+package archive
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
+
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
+
+// Outlook is what a restore finds out before its first write. A dry run finds it by the same code, and stops there.
+type Outlook struct {
+	// Notes say what a restore changes beside records, and which later writes it keeps.
+	Notes []string
+
+	// tenants has the planned ones, by their names in the backup.
+	tenants map[string]*goal
+	cluster circumstances
+}
+
+// goal is what one tenant is to become.
+type goal struct {
+	// own is the backup's line, with the tenant's new name and the indexes that it is to have.
+	own line
+	// present is the tenant as its owner has it, or nil.
+	present *pb.Tenant
+	// inPlace says that this is the very tenant that was saved.
+	inPlace bool
+	// remade are the writes of replays.go, and amended has the records that they name, after them.
+	remade  []*pb.StrandedWrite
+	amended documents
+	// bytes and rowBytes are what its records and its indexes will count toward its quota.
+	bytes, rowBytes uint64
+
+	notes []string
+	// obstacle keeps the tenant from being restored at all. After a shortfall it is restored, and the command fails.
+	obstacle, shortfall error
+}
+
+func (g *goal) note(format string, args ...any) {
+	g.notes = append(g.notes, fmt.Sprintf("tenant %s: ", g.own.Tenant)+fmt.Sprintf(format, args...))
+}
+
+// Err says what would make the restore fail.
+func (o *Outlook) Err() error {
+	if o.cluster.isCut() && len(o.tenants) > 0 {
+		return errors.Join(append(o.failures(), ErrNotSafe)...)
+	}
+	return errors.Join(o.failures()...)
+}
+
+func (o *Outlook) failures() (all []error) {
+	for _, name := range slices.Sorted(maps.Keys(o.tenants)) {
+		g := o.tenants[name]
+		if err := errors.Join(g.obstacle, g.shortfall); err != nil {
+			all = append(all, fmt.Errorf("tenant %s: %w", g.own.Tenant, err))
+		}
+	}
+	return all
+}
+
+// Foresee finds what a restore would do, and what would stop it. It changes nothing.
+func (c Cluster) Foresee(ctx context.Context, b *Backup, plan *Plan) (*Outlook, error) {
+	o := &Outlook{tenants: map[string]*goal{}, cluster: c.circumstances(ctx)}
+	for tenant, name := range plan.Targets {
+		g := &goal{own: *b.own[tenant], bytes: b.sizes[tenant]}
+		g.own.Tenant, g.own.setsQuota = name, true
+		o.tenants[tenant] = g
+	}
+	c.lookAtTenants(ctx, b, plan, o.tenants)
+	if err := errors.Join(b.keepRemade(o.tenants), b.tryIndexes(o.tenants), ctx.Err()); err != nil {
+		return nil, err
+	}
+	for _, tenant := range slices.Sorted(maps.Keys(o.tenants)) {
+		g := o.tenants[tenant]
+		if g.obstacle == nil {
+			g.obstacle = cmp.Or(o.cluster.obstacleTo(b, tenant, g), g.judgeEpoch(tenant, plan))
+		}
+		if g.obstacle == nil {
+			g.noteSettings()
+			o.Notes = append(o.Notes, g.notes...)
+		}
+	}
+	return o, nil
+}
+
+// lookAtTenants asks the owner of each that the plan saw.
+func (c Cluster) lookAtTenants(ctx context.Context, b *Backup, plan *Plan, goals map[string]*goal) {
+	hasNoLedger := sync.OnceValue(func() bool { return c.hasUndoneNothing(ctx) })
+	var asking, listing errgroup.Group
+	asking.SetLimit(confirmationsAtOnce)
+	listing.SetLimit(listingsAtOnce)
+	var silent atomic.Int64
+	for tenant, g := range goals {
+		was := plan.present[g.own.Tenant]
+		if was == nil {
+			continue
+		}
+		asking.Go(func() error {
+			if silent.Load() >= mostFailures {
+				g.obstacle = errors.New("so many tenants have failed that it was not tried")
+				return nil
+			}
+			g.present, g.obstacle = c.again(ctx, was)
+			if g.obstacle == nil {
+				g.inPlace, g.obstacle = c.isSaved(ctx, &g.own, g.present)
+			}
+			if g.obstacle != nil && !errors.Is(g.obstacle, ErrGone) {
+				silent.Add(1)
+			}
+			if g.obstacle == nil && tenant == was.Name && !hasNoLedger() {
+				listing.Go(func() error {
+					g.remade, g.obstacle = c.ownerOf(g.present).remadeSince(ctx, tenant, b.Taken.UnixMilli())
+					return nil
+				})
+			}
+			return nil
+		})
+	}
+	_ = errors.Join(asking.Wait(), listing.Wait()) // Failures are in the goals.
+}
+
+// eachSlice reads the backup again, unless no tenant is wanted.
+func (b *Backup) eachSlice(goals map[string]*goal, wanted func(*goal) bool, take func(*goal, *slice)) error {
+	if !slices.ContainsFunc(slices.Collect(maps.Values(goals)), wanted) {
+		return nil
+	}
+	return b.slices(func(s *slice) bool {
+		if g := goals[s.name]; g != nil && wanted(g) {
+			take(g, s)
+		}
+		return true
+	})
+}
+
+// keepRemade makes the writes of replays.go on the saved records.
+func (b *Backup) keepRemade(goals map[string]*goal) error {
+	return b.eachSlice(goals, func(g *goal) bool { return len(g.remade) > 0 }, func(g *goal, s *slice) {
+		if s.start == "" {
+			g.amended = namedBy(g.remade)
+		}
+		g.amended.takeFrom(s)
+		if s.end == "" {
+			g.amend(b.ExactTime)
+		}
+	})
+}
+
+func (g *goal) amend(exactTime bool) {
+	var kept, undone []string
+	for _, item := range g.remade {
+		if g.amended.keep(item, exactTime) {
+			kept = append(kept, item.Id)
+		} else {
+			undone = append(undone, item.Id)
+		}
+	}
+	for key, document := range g.amended {
+		g.bytes += uint64(len(key) + len(document))
+	}
+	if len(kept) > 0 {
+		g.note("it keeps these earlier writes, which were stranded and later replayed: %s", strings.Join(kept, " "))
+	}
+	if len(undone) > 0 {
+		g.shortfall = fmt.Errorf("%w, stranded, and made again later; look at each with `homeport stranded show`, "+
+			"and make it again by hand: %s", ErrUndoesWrite, strings.Join(undone, " "))
+	}
+}
+
+// tryIndexes takes from each tenant the indexes that would fail on its records. Such an index was still being built
+// when it was saved.
+func (b *Backup) tryIndexes(goals map[string]*goal) error {
+	for _, g := range goals {
+		g.chooseIndexes()
+	}
+	var tried map[string]*indexRows
+	indexed := func(g *goal) bool { return len(g.own.Indexes) > 0 }
+	return b.eachSlice(goals, indexed, func(g *goal, s *slice) {
+		if s.start == "" {
+			tried = map[string]*indexRows{}
+			for name, definition := range g.own.Indexes {
+				tried[name] = newIndexRows(definition)
+			}
+		}
+		g.amended.giveTo(s)
+		g.rowBytes = 0
+		for _, name := range g.own.Indexes.names() {
+			if err := tried[name].addAll(s.records); err != nil {
+				g.note("it does not get the index %s, which would fail on %v", name, err)
+				delete(g.own.Indexes, name)
+			}
+			g.rowBytes += tried[name].bytes
+		}
+	})
+}
+
+// chooseIndexes gives the goal a map of its own. A release that saved no numbers saved no indexes either, so after its
+// backup a tenant keeps those that cannot delete the restored records.
+func (g *goal) chooseIndexes() {
+	g.own.Indexes = maps.Clone(g.own.Indexes)
+	if g.own.Numbers == nil && g.own.Indexes == nil {
+		g.own.Indexes = definitionsOf(g.present)
+		maps.DeleteFunc(g.own.Indexes, func(_ string, d *pb.IndexDefinition) bool { return d.Expire })
+	}
+}
+
+// room returns a quota under which no step of the restore of a tenant is refused. Records are deleted and shrunk before
+// others grow, but the rows of a deleted index leave only later.
+func (g *goal) room(t *pb.Tenant) uint64 {
+	if rows := g.rowBytes + t.GetIndexBytes(); rows > 0 {
+		return max(g.bytes, t.GetBytes()) + rows
+	}
+	return g.bytes
+}
+
+// judgeEpoch is for a tenant that was created anew under the saved one's name. Nothing can raise its epoch past those
+// that the saved tenant's clients have been told are stale, so it is filled only if the operator names it.
+func (g *goal) judgeEpoch(savedName string, plan *Plan) error {
+	switch t := g.present; {
+	case t == nil || t.Name != savedName || t.Epoch >= g.own.Epoch:
+	case plan.unused[t.Name] && t.Seq == 0:
+		return fmt.Errorf("it was created under epoch %d, and the saved tenant had reached %d; delete it and name it with "+
+			"--tenant, or just name it if no client sends epochs", t.Epoch, g.own.Epoch)
+	default:
+		g.note("it keeps epoch %d, though the saved tenant had reached %d", t.Epoch, g.own.Epoch)
+	}
+	return nil
+}
+
+func (g *goal) noteSettings() {
+	if others := g.own.Indexes.othersOf(g.present); len(others) > 0 {
+		g.note("it loses these indexes: %s", strings.Join(others, ", "))
+	}
+	switch {
+	case g.present == nil || hasQuota(g.present, g.own.MaxBytes):
+	case g.own.MaxBytes == nil:
+		g.note("it loses its own quota")
+	default:
+		g.note("its quota becomes %d bytes", *g.own.MaxBytes)
+	}
+}
+
+var errNeedsAdmin = pb.Errorf(pb.Code_CODE_FORBIDDEN,
+	"only an admin's token may change a quota, or restore a tenant's numbers into another")
+
+// obstacleTo says why a tenant cannot be made whole, given its name in the backup.
+func (now circumstances) obstacleTo(b *Backup, tenant string, g *goal) error {
+	changesIndexes := len(g.own.Indexes.missingFrom(g.present))+len(g.own.Indexes.othersOf(g.present)) > 0
+	changesQuota := !hasQuota(g.present, g.own.MaxBytes) || lacksRoom(g.present, g.room(g.present))
+	switch {
+	case g.present == nil && b.uncreatable[tenant] != nil:
+		return b.uncreatable[tenant]
+	case now.lacksRolling() && (changesIndexes || b.needRolling[tenant]):
+		return errors.New("its indexes, keys or sequences need the cluster's upgrade to be finished")
+	case now.isCut() && changesIndexes:
+		return errors.New("its indexes cannot be changed while the link is down")
+	case now.notAdmin && (changesQuota || !g.inPlace):
+		return errNeedsAdmin
+	}
+	return nil
+}

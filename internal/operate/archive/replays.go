@@ -1,0 +1,143 @@
+package archive
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+
+	"tidewell.dev/homeport/internal/edit"
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
+
+// A write may have been acknowledged before a backup's time, stranded, and made again from the ledger after that time.
+// The backup lacks it, and its item is closed. So a restore makes it once more, on the saved records, before it
+// compares those with the tenant's. If they do not allow that, it names the item and fails.
+
+// ErrUndoesWrite means that a restored tenant may lack a write that was acknowledged before the backup's time.
+var ErrUndoesWrite = errors.New("the restored records may lack a write that was acknowledged before their time")
+
+// listingsAtOnce of the ledger are asked for, since each may take megabytes of a node's memory.
+const listingsAtOnce = 2
+
+// remadeSince returns a tenant's stranded writes from before a time that were made again after it, in that order.
+func (c Cluster) remadeSince(ctx context.Context, tenant string, unixMs int64) (items []*pb.StrandedWrite, _ error) {
+	for _, state := range []pb.StrandedState{replayed, pb.StrandedState_STRANDED_STATE_SUPERSEDED} {
+		for item, err := range c.Client.Stranded(ctx, tenant, state) {
+			if err != nil {
+				return nil, fmt.Errorf("its ledger cannot be read: %w", err)
+			}
+			isRetry := func(of *pb.StrandedWrite) bool { return of.IdempotencyKey == item.IdempotencyKey }
+			if state != replayed && item.IdempotencyKey != "" && slices.ContainsFunc(items, isRetry) {
+				continue
+			}
+			if item.WrittenUnixMs <= unixMs && unixMs < item.ResolvedUnixMs {
+				items = append(items, item)
+			}
+		}
+	}
+	slices.SortStableFunc(items, func(a, b *pb.StrandedWrite) int {
+		return cmp.Compare(a.ResolvedUnixMs, b.ResolvedUnixMs)
+	})
+	return items, nil
+}
+
+const replayed = pb.StrandedState_STRANDED_STATE_REPLAYED
+
+// documents has some of a tenant's records. One that is absent has a nil document.
+type documents map[string][]byte
+
+// namedBy returns the records that some writes name, as absent.
+func namedBy(items []*pb.StrandedWrite) documents {
+	named := documents{}
+	for _, item := range items {
+		for _, op := range item.Ops {
+			named[op.Key] = nil
+		}
+		for _, op := range item.Asked {
+			named[op.Key] = nil
+		}
+	}
+	delete(named, "")
+	return named
+}
+
+// takeFrom copies those that a slice has.
+func (d documents) takeFrom(s *slice) {
+	for key := range d {
+		if s.spans(key) {
+			d[key] = s.records[key]
+		}
+	}
+}
+
+// giveTo puts these in the place of a slice's own.
+func (d documents) giveTo(s *slice) {
+	for key, document := range d {
+		switch {
+		case !s.spans(key):
+		case len(document) == 0:
+			delete(s.records, key)
+		default:
+			s.records[key] = document
+		}
+	}
+}
+
+// keep reports whether the records have a write, after making it if that is safe. A backup's file is not of one exact
+// time, so it may have the write already. Only records that are just as the write found them show that it has not.
+func (d documents) keep(item *pb.StrandedWrite, exactTime bool) bool {
+	if item.Emptied || item.Incomplete || item.BeforeUnknown || item.BeforeOmitted {
+		return false
+	}
+	asFound := map[string]bool{}
+	allAsFound, allAsLeft, created := true, true, false
+	for _, op := range item.Ops {
+		asFound[op.Key] = bytes.Equal(d[op.Key], op.Before)
+		allAsFound = allAsFound && asFound[op.Key]
+		allAsLeft = allAsLeft && bytes.Equal(d[op.Key], op.Value)
+		created = created || len(op.Before) == 0 && len(op.Value) > 0
+	}
+	switch {
+	case allAsLeft && (len(item.Asked) == 0 || created): // Another write's add may have left the same sum.
+		return true
+	case item.State != replayed || !allAsFound && (len(item.Asked) == 0 || !exactTime):
+		return false
+	case len(item.Asked) > 0:
+		return d.workOut(item.Asked, asFound)
+	}
+	for _, op := range item.Ops {
+		d[op.Key] = op.Value
+	}
+	return true
+}
+
+// workOut makes all of a write's operations or none. Only adds are made on a record that has changed since the write.
+func (d documents) workOut(ops []*pb.Op, asFound map[string]bool) bool {
+	commit, refusal := edit.Parse(ops)
+	if refusal != nil {
+		return false
+	}
+	after := documents{}
+	for _, record := range commit.Records {
+		for _, op := range record.Ops {
+			commutes := (op.Add != nil || op.Check) && op.IfMatch == nil
+			unmet := op.IfAbsent && len(d[record.Key]) > 0 || op.Check && !op.IfAbsent && len(d[record.Key]) == 0
+			if unmet || !commutes && !asFound[record.Key] || op.Next != nil && op.Next.Number == 0 {
+				return false
+			}
+			if op.Next != nil {
+				op.Sum = new(int64(op.Next.Number))
+			}
+		}
+		after[record.Key] = record.Apply(d[record.Key])
+		if slices.ContainsFunc(record.Ops, func(op *edit.Op) bool { return op.Failure != nil }) {
+			return false
+		}
+	}
+	maps.Copy(d, after)
+	return true
+}

@@ -1,0 +1,15 @@
+# 2328. The runbook undid good writes, and a repeat confirmed an order that was gone
+
+**How it showed.** The runbook's `get | put` reopened a cancelled order. Its copy of the tenant entered the change feed. After a restore in place, an order that was sent again got its first answer, and did not exist.
+
+**Cause.** The runbook copied whole documents with no condition. A restore is ordinary writes, so the keys of the writes that it undid stayed.
+
+**Fix.** The runbook undoes only what the deploy did, under conditions, and compares in a cluster on the operator's machine. From level 5, a restore first names the seqs that it undoes, and their repeats are `idempotency_mismatch`. The runs are kept with the tenant's numbers, which already replicate and retract.
+
+**What is left.** Until the upgrade is finished, such a repeat is still confirmed. A replayed write that a restore keeps has its repeat refused too, with the advice to read first.
+
+**Cost.** One more write for a restored tenant, and one more read for each repeat.
+
+**Test.** `TestTheRunbookIsFollowedWordForWordWhileBuyersWrite`, which runs the page's commands.
+
+**Found by** a model, testing on real processes.

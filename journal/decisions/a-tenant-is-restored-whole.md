@@ -1,0 +1,50 @@
+# A tenant is restored whole
+
+2027-01-10
+
+An operator who undid a bad deploy by the manual could lose the orders again. A restore put records back and only added settings, skipped numbers only where that
+seemed needed, and learned of a quota or a unique index when it was half done. Six cases on real processes showed that. Nothing here was timed; the costs are counts of requests.
+
+## Unique indexes in the way
+
+| Option | Why not, or why |
+|---|---|
+| Drop them, and build them again after the records | A restore that dies leaves the tenant with no unique index, and a cut refuses the drop |
+| Order the puts | Two records that swap their values have no order |
+| **Delete each record whose unique values change, and then put** | Chosen. It fits the pass that frees room, and the index holds throughout. The feed shows a delete and a put for such a record |
+
+An index that was building when it was saved may not fit the saved records. Refusing the tenant would make that backup useless, so the index is left out and named, as it would have failed.
+
+## An earlier write that was replayed later
+
+| Option | Why not, or why |
+|---|---|
+| Only name it | The order is gone until somebody acts |
+| Refuse the restore | No other time will do, since the damage came before the replay |
+| Open its item again | A new state of the ledger, which takeovers must retract and both regions must agree on. It would work only at level 5, and not for an emptied item |
+| Take the replay from the archive | Its documents were worked out on the damaged records, so its stock has the deploy's error |
+| **Work the write out again on the saved records** | Chosen. It needs nothing of the servers, and a repeat of the restore writes nothing. Only adds are made on a record that has changed. Anything else is named, and fails the command |
+
+A backup's file is not of one instant, so it may have the replay already. There the write is made only if its records are just as it found them.
+
+## Epochs
+
+The first guess was to give the archive an event for each move and takeover. That mends one case, and only for new archives: a backup knows no later epoch either, and nor does a restore to an
+earlier time. So a created tenant skips by the date, as numbers do.
+
+A tenant that exists would need a raise. A takeover could strand it, and the filing of that entry would count its 10¹⁵ epochs as epoch bumps, after which later bumps would raise nothing.
+Deleting and creating the tenant would end its credentials. So one with a lower epoch than the saved one is refused, unless the operator names it.
+
+## Repeats of undone writes
+
+Making such a repeat a new write would replace an idempotency record, which the ledger matches with stranded writes. Refusing every repeat from before the restore would also refuse orders
+that stand. So the restore names a run of seqs, and only those are refused.
+
+## Mending the archive
+
+| Option | Why not, or why |
+|---|---|
+| Never read again, and take a new copy | One lost second would cost the tenants that were written in it all times until that copy |
+| Read again only if no tenant was deleted since | One may be deleted during the reading |
+| Read again into a new generation | It would need a copy of all files before the hole, which may be a day's |
+| **Read again, and keep the abandoned chain** | Chosen. A list in the summary freezes its files, and a restore tries each chain that has its time |

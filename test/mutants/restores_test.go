@@ -1,0 +1,82 @@
+package mutants
+
+// restoreMutants are in how a tenant is restored whole, and in what the archive keeps.
+var restoreMutants = []mutant{
+	{
+		"restore: keep later indexes",
+		[]edit{{"../operate/archive/indexes.go", "range wanted.othersOf(t)", "range wanted.othersOf(nil)"}},
+		catcher{"test/commands", "TestARestoreGivesBackTheWholeTenant"},
+	},
+	{
+		"restore: make no room under a quota",
+		[]edit{{"../operate/archive/restoration.go", "lacksRoom(t.tenant, room)", "false"}},
+		catcher{"test/commands", "TestARestoreGivesBackTheWholeTenant"},
+	},
+	{
+		"restore: put over unique values",
+		[]edit{{"../operate/archive/restoration.go", "len(t.unique) > 0 &&", "false &&"}},
+		catcher{"test/commands", "TestWhatThePreviousReleaseSavedIsRestored"},
+	},
+	{
+		"restore: skip no epochs",
+		[]edit{{"../operate/archive/restoration.go", " above,\n", " above * 0,\n"}},
+		catcher{"test/commands", "TestARestoreGivesBackTheWholeTenant"},
+	},
+	{
+		"restore: take any tenant for the one that counted",
+		[]edit{{"../operate/archive/numbers.go", "same || err != nil", "same || true"}},
+		catcher{"test/commands", "TestARestoreGivesBackTheWholeTenant"},
+	},
+	{
+		"restore: look at no ledger",
+		[]edit{{"../operate/archive/outlook.go", "!hasNoLedger()", "hasNoLedger()"}},
+		catcher{"test/commands", "TestARestoreKeepsOrNamesTheEarlierWritesThatWereReplayedLater"},
+	},
+	{
+		"restore: begin though a cut will refuse the indexes",
+		[]edit{{"../operate/archive/outlook.go", "now.isCut() && changesIndexes", "false"}},
+		catcher{"test/commands", "TestTheToolsFindEachObstacleBeforeTheyWrite"},
+	},
+	{
+		"restore: succeed in a cut",
+		[]edit{{"../operate/archive/owner.go", "if now.isCut() {", "if false {"}},
+		catcher{"test/commands", "TestScripts"},
+	},
+	{
+		"restore: confirm the repeat of an undone write",
+		[]edit{{"shard/apply/idempotency_restores.go", "run.First <= write.Seq &&", "false &&"}},
+		catcher{"test/commands", "TestTheRunbookIsFollowedWordForWordWhileBuyersWrite"},
+	},
+	{
+		"archive: delete a generation by its beginning alone",
+		[]edit{{"../operate/archive/follow/prune.go", "generations[i+1:]) < reach", "generations[i+1:]) < 0*reach"}},
+		catcher{"internal/operate/archive/follow", "TestWhatWasCaughtUpOnAfterAStopIsKept"},
+	},
+	{
+		"archive: delete an abandoned chain",
+		[]edit{{"../operate/archive/follow/tidy.go", "chain.Last().Frozen(name)", "false"}},
+		catcher{"internal/operate/archive/follow", "TestMendingKeepsWhatTheLogsNoLongerGive"},
+	},
+	{
+		"archive: delete the last copy of a damaged tenant",
+		[]edit{{"../operate/archive/follow/prune.go", "if spared[g.ID()] {", "if spared[0] {"}},
+		catcher{"internal/operate/archive/follow", "TestTheLastCopyOfADamagedTenantIsKept"},
+	},
+	{
+		"archive: believe each page's lag",
+		[]edit{{"../operate/archive/follow/batch.go", "max(before, p.earliest", "max(0, p.earliest"}},
+		catcher{"internal/operate/archive/follow", "TestAnOverstatedLagTakesBackNoTime"},
+	},
+	{
+		"archive: take any equal copy for a witness",
+		[]edit{{"../operate/archive/past/witness.go", "\tif !w.copied {\n\t\treturn w.settle(false)", "\tif true {\n\t\treturn w.settle(w.copied)"}},
+		catcher{"internal/operate/archive/follow", "TestAnEarlierCopyIsNoWitnessOfAMissingFile"},
+	},
+	{
+		"archive: tell of a deleted tenant again",
+		[]edit{{"../operate/archive/past/history.go", "opening && h.deleted[lifeOf(t)]", "false"}},
+		catcher{"internal/operate/archive/follow", "TestAHistoryTellsNothingTwiceWhereCopiesOverlap"},
+	},
+}
+
+func init() { mutants = append(mutants, restoreMutants...) }
