@@ -93,7 +93,8 @@ func (c *Client) List(ctx context.Context, request *pb.ListRequest) (*pb.ListRes
 }
 
 // Records yields the records whose keys have the prefix, in key order. Each page is read at or after the one
-// before it, and after the client's own writes; together they are not one [Client.Snapshot].
+// before it, and after the client's own writes; together they are not one [Client.Snapshot]. If a failover undoes
+// another program's write that a page has shown, it ends with [ErrTrimmed]; then begin again.
 func (c *Client) Records(ctx context.Context, tenant, prefix string) iter.Seq2[*pb.Record, error] {
 	return c.walk(ctx, &pb.ListRequest{Tenant: tenant, Prefix: prefix, Limit: limits.PageItems})
 }
@@ -114,6 +115,7 @@ func (c *Client) walk(ctx context.Context, first *pb.ListRequest) iter.Seq2[*pb.
 			case slices.Equal(written, shown):
 				request.After = pb.NilIfEmpty(page.Token)
 				page, err = c.List(ctx, request)
+				err = c.endOfWalk(ctx, request, err)
 			default:
 				page, err = untilOneRegionAnswers(ctx, func() (*pb.ListResponse, error) {
 					return c.listAfterOwnWrites(ctx, request, page)
@@ -149,9 +151,7 @@ func (c *Client) Snapshot(
 func (c *Client) listAfterOwnWrites(
 	ctx context.Context, request *pb.ListRequest, before *pb.ListResponse,
 ) (*pb.ListResponse, error) {
-	probe := request.CloneVT() // A cursor is good only with its own index and bounds.
-	probe.Limit = 1
-	probe.After = nil
+	probe := probeOf(request)
 	own, err := c.List(ctx, probe)
 	if err != nil {
 		return nil, err
@@ -166,9 +166,29 @@ func (c *Client) listAfterOwnWrites(
 		err = c.askAgain(ctx, result, time.Since(began), &pb.Request{Body: &pb.Request_List{List: probe}})
 	}
 	if err != nil {
-		return nil, err
+		return nil, c.endOfWalk(ctx, request, err)
 	}
 	return result.Response.GetList(), nil
+}
+
+// probeOf returns a request for the first record of a page, after the client's own writes.
+func probeOf(request *pb.ListRequest) *pb.ListRequest {
+	probe := request.CloneVT() // A cursor is good only with its own index and bounds.
+	probe.Limit = 1
+	probe.After = nil
+	return probe
+}
+
+// endOfWalk returns the error for a page that was read with another page's token. That token may name anybody's
+// write, so the client reports it as cut off only if one of its own is.
+func (c *Client) endOfWalk(ctx context.Context, request *pb.ListRequest, err error) error {
+	if !cutOff(err) {
+		return err
+	}
+	if _, own := c.List(ctx, probeOf(request)); cutOff(own) {
+		return own
+	}
+	return pb.Errorf(pb.Code_CODE_TRIMMED, "a failover has undone a write that an earlier page showed; begin the list again")
 }
 
 // CreateTenant returns once the tenant's owner can write it. It is safe to repeat, and its one option is

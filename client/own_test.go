@@ -72,7 +72,7 @@ func TestRecordsJoinsNoPagesOfTwoHistories(t *testing.T) {
 			}
 		}
 	}
-	if !errors.Is(last, client.ErrStranded) {
+	if !errors.Is(last, client.ErrTrimmed) { // The client's own write is in force.
 		t.Fatalf("the walk ended with %v", last)
 	}
 }

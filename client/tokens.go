@@ -99,13 +99,14 @@ func (c *Client) readOnce(
 		return c.readOnce(ctx, tenant, after, request)
 	}
 	if cutOff(err) {
+		c.forgetUndone(ctx, tenant, writes[:len(writes)-1], result, request)
 		c.tokens.forget(tenant, latest, result.Err)
 	}
 	if !served(err) {
 		return nil, err
 	}
 	// Any other write that is in force there comes before that one, so the answer shows it. Ask whether each is.
-	for _, earlier := range writes[:len(writes)-1] {
+	for i, earlier := range writes[:len(writes)-1] {
 		fate := c.askAgain(ctx, result, took, request(earlier.token))
 		if ofDeletedTenant(fate) {
 			fate = nil
@@ -113,11 +114,26 @@ func (c *Client) readOnce(
 		if served(fate) || cutOff(fate) {
 			c.tokens.forget(tenant, earlier, nil)
 		}
+		if cutOff(fate) {
+			c.forgetUndone(ctx, tenant, writes[i+1:len(writes)-1], result, request)
+		}
 		if !served(fate) {
 			return nil, fate
 		}
 	}
 	return result.Response, err
+}
+
+// forgetUndone drops those of the writes that are cut off. The read is about to report another such write, and one
+// failover is reported once.
+func (c *Client) forgetUndone(
+	ctx context.Context, tenant string, writes []write, first Result, request func(after string) *pb.Request,
+) {
+	for _, w := range writes {
+		if cutOff(c.askAgain(ctx, first, 0, request(w.token))) {
+			c.tokens.forget(tenant, w, nil)
+		}
+	}
 }
 
 // askAgain makes a read where another was answered, and returns its error. Only that region's word shows that a write

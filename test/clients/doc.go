@@ -11,6 +11,7 @@
 //	add      adds 1 to the record's /n, and gives the sum
 //	get      gives the record
 //	records  gives all the tenant's records, as one object
+//	begin    reads the first record of a list; finish reads the rest
 //	replay   waits until the ledger is complete, replays the tenant's open items, and gives the first key of each
 //	follow   reads on in one iterator of the feed until its copy of the tenant has the key, and gives the copy
 //	expire   has the tenant's records expire by /until, and gives the keys of the first expiry in the feed

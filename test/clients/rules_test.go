@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"net/url"
 	"slices"
 	"strings"
 	"sync"
@@ -22,7 +23,11 @@ type cue struct {
 	status        int
 	body          string
 	headers       []string
+	latest        bool
 }
+
+// silent is the status of a cue that gets no answer.
+const silent = -1
 
 func saves(region, token string, epoch, seq int, span string) cue {
 	body := fmt.Sprintf(`{"token": %q, "epoch": %d, "seq": %d, "span": %q, "results": [{}]}`, token, epoch, seq, span)
@@ -30,11 +35,13 @@ func saves(region, token string, epoch, seq int, span string) cue {
 }
 
 func shows(region, after, document string, headers ...string) cue {
-	return cue{region, after, http.StatusOK, document, append(headers, "ETag", `"e"`, "Homeport-Token", "read")}
+	headers = append(headers, "ETag", `"e"`, "Homeport-Token", "read")
+	return cue{region: region, after: after, status: http.StatusOK, body: document, headers: headers}
 }
 
 func refuses(region, after string, status int, code string, headers ...string) cue {
-	return cue{region, after, status, fmt.Sprintf(`{"code": %q, "detail": "on cue", "outcome": "not_applied"}`, code), headers}
+	body := fmt.Sprintf(`{"code": %q, "detail": "on cue", "outcome": "not_applied"}`, code)
+	return cue{region: region, after: after, status: status, body: body, headers: headers}
 }
 
 func (c cue) answer(w http.ResponseWriter, r *http.Request) {
@@ -49,10 +56,11 @@ func (c cue) answer(w http.ResponseWriter, r *http.Request) {
 
 // stage is a node of each region, which together answer from one script.
 type stage struct {
-	t      *testing.T
-	mu     sync.Mutex
-	script []cue
-	keys   []string // the idempotency key of each request
+	t         *testing.T
+	mu        sync.Mutex
+	script    []cue
+	keys      []string // the idempotency key of each request
+	lastQuery url.Values
 }
 
 func (s *stage) node(region string) []clusterfile.Node {
@@ -65,6 +73,10 @@ func (s *stage) node(region string) []clusterfile.Node {
 		if next.status == 0 {
 			panic(http.ErrAbortHandler)
 		}
+		if next.status == silent {
+			<-r.Context().Done()
+			return
+		}
 		next.answer(w, r)
 	}))
 	s.t.Cleanup(server.Close)
@@ -75,11 +87,13 @@ func (s *stage) take(region string, r *http.Request) cue {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	after := r.Header.Get("Homeport-After")
-	if len(s.script) == 0 || s.script[0].region != region || s.script[0].after != after {
+	latest := r.URL.Query().Has("latest")
+	if len(s.script) == 0 || s.script[0].region != region || s.script[0].after != after || s.script[0].latest != latest {
 		s.t.Errorf("%s gets %s %s after %q, but the script goes on %+v", region, r.Method, r.URL, after, s.script)
 		return refuses(region, after, http.StatusBadRequest, "invalid")
 	}
 	next := s.script[0]
+	s.lastQuery = r.URL.Query()
 	s.script, s.keys = s.script[1:], append(s.keys, r.Header.Get("Idempotency-Key"))
 	return next
 }
@@ -140,7 +154,7 @@ func TestTheFarRegionDoesNotJudgeACredential(t *testing.T) {
 func TestAHigherSeqStandsOnlyForItsOwnSpan(t *testing.T) {
 	play(t, []cue{
 		saves("east", "a", 1, 9, "old"), saves("east", "b", 1, 10, "old"), saves("east", "c", 1, 5, "new"),
-		refuses("east", "b", 410, "lost", "Homeport-Token", "d", "Homeport-Epoch", "1", "Homeport-Seq", "6"),
+		refuses("east", "b", 410, "lost", "Homeport-Token", "d", "Homeport-Epoch", "1", "Homeport-Seq", "6"), shows("east", "c", "1"),
 		shows("east", "d", "1"), shows("east", "c", "1"),
 		shows("east", "d", "1"),
 	}, func(a apps, _ *stage) {
@@ -160,6 +174,46 @@ func TestOnlyTheRegionThatAnsweredSpeaksForAnEarlierWrite(t *testing.T) {
 		a.succeed(put("k", "1"), put("k", "1"))
 		a.fail(get("k"), "stranded")
 		a.receive(get("k"), "1")
+	})
+}
+
+func TestBehindAGatewayTheOwnerIsAskedAboutAnEarlierWrite(t *testing.T) {
+	byWest := []string{"Homeport-Answered-By", "west"}
+	ofOwner := shows("east", "a", "{}", byWest...)
+	ofOwner.latest = true
+	play(t, []cue{
+		saves("east", "a", 1, 1, "s"), saves("east", "b", 2, 1, "t"),
+		shows("east", "b", "1", byWest...), shows("east", "a", "{}"), refuses("west", "a", 403, "forbidden"), ofOwner,
+	}, func(a apps, _ *stage) {
+		a.succeed(put("k", "1"), put("k", "1"))
+		a.receive(get("k"), "1")
+	})
+}
+
+func TestAGarbledAnswerLeavesTheOutcomeUnknown(t *testing.T) {
+	play(t, []cue{shows("east", "", `{"token": "a`)}, func(a apps, _ *stage) { a.failUnsure(put("k", "1"), "unavailable") })
+}
+
+func TestAnUnconfirmedReadDoesNotWaitForARegionThatWasJustSilent(t *testing.T) {
+	doubtful := shows("east", "", "1", "Homeport-Unconfirmed", "true")
+	silence := cue{region: "west", status: silent}
+	play(t, []cue{doubtful, silence, silence, doubtful}, func(a apps, _ *stage) {
+		a.fail(order{Do: "get", Key: "k", TimeoutMs: 3500}, "unconfirmed")
+		a.fail(get("k"), "unconfirmed")
+	})
+}
+
+func TestTheQuestionAboutAnEarlierWriteAsksForNoRecords(t *testing.T) {
+	play(t, []cue{
+		saves("east", "a", 1, 1, "s"), saves("east", "b", 2, 1, "t"), shows("east", "b", "1"), shows("east", "a", "{}"),
+	}, func(a apps, s *stage) {
+		a.succeed(put("k", "1"), put("k", "1"))
+		a.receive(get("k"), "1")
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		if s.lastQuery.Get("limit") != "1" || s.lastQuery.Get("prefix") == "" {
+			s.t.Errorf("it asks for %v", s.lastQuery)
+		}
 	})
 }
 

@@ -69,6 +69,32 @@ func TestACutHoldsOnlyTheCallsThatNeedTheLink(t *testing.T) {
 	launch(t, overHTTP, c.LayoutPath()).fail(order{Do: "drain", TimeoutMs: 2000}, "unavailable")
 }
 
+func TestAnOldOutageOfTheOtherRegionIsNoReasonToStayInASilentOne(t *testing.T) {
+	c, east := start(t, local.Options{Nodes: 1})
+	far := launch(t, languages, c.LayoutPath())
+	for _, a := range far {
+		a.name += "-far"
+	}
+	first := put("k", "1")
+	first.Durability = "both"
+	far.succeed(create("west"), first)
+	c.Must(c.Kill("west"))
+	far.succeed(put("k", "2"))
+	c.Must(c.Start("west"))
+	c.Must(c.WaitServing(t.Context()))
+	far.succeed(first)
+
+	c.Must(c.Pause("east"))
+	east.receive(add("count"), "1")
+	// None of these calls has time for three silences.
+	for _, a := range far {
+		harness.Eventually(t, a.name+" turns to West", func() error {
+			return apps{a}.tryFor(order{Do: "get", Key: "k", TimeoutMs: 1000}, "1")
+		})
+	}
+	c.Must(c.Resume("east"))
+}
+
 func TestCancelledCallsLeaveNoSocketAndNoAnswerBehind(t *testing.T) {
 	_, east := start(t, local.Options{Nodes: 1})
 	for caller := range 8 {

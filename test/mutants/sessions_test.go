@@ -7,6 +7,11 @@ var sessionMutants = []mutant{
 		[]edit{{"../../client/data.go", "case slices.Equal(written, shown):", "case slices.Equal(written, shown) || true:"}},
 		catcher{"client", "TestEveryPageOfAQueryShowsThePageBeforeAndTheClientsOwnWrites"},
 	},
+	{
+		"client: report another's stranded write as the client's own",
+		[]edit{{"../../client/data.go", "	if !cutOff(err) {\n		return err", "	if true {\n		return err"}},
+		catcher{"client", "TestRecordsJoinsNoPagesOfTwoHistories"},
+	},
 }
 
 func init() { mutants = append(mutants, sessionMutants...) }

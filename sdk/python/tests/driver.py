@@ -31,6 +31,7 @@ class Driver:
         self.db = db
         self.feed: AsyncIterator[Any] | None = None
         self.copy: dict[str, Any] = {}
+        self.listed = each(())
         self.threads = ThreadPoolExecutor(400)
         self.lingering: list[asyncio.Future[Any]] = []
 
@@ -56,6 +57,12 @@ class Driver:
                 return (await settled(db.get(tenant, key, latest=order["latest"], timeout=timeout))).value
             case "records":
                 return {record.key: record.value async for record in each(db.records(tenant, timeout=timeout))}
+            case "begin":
+                self.listed = each(db.records(tenant))
+                await anext(self.listed)
+            case "finish":
+                async for _ in self.listed:
+                    pass
             case "replay":
                 items = [item async for item in each(db.stranded(tenant, state="open", complete=True, timeout=timeout))]
                 return [(await settled(db.replay(item["id"], timeout=timeout)))["ops"][0]["key"] for item in items]

@@ -1,8 +1,11 @@
 """Each method, on a sound cluster. The faults are in the scenarios that all clients share: test/clients."""
 
 import asyncio
+import base64
 import inspect
+import json
 import pickle
+import zlib
 from collections.abc import AsyncIterator, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from decimal import Decimal
@@ -205,7 +208,13 @@ def test_a_session_carries_only_its_own_writes(cluster: LocalCluster, db: Client
     assert db.session().export_session() != db.export_session()
 
 
-@pytest.mark.parametrize("cookie", ["é", "!!", "e30", "W1sxXV0", "W1"])
+def test_a_long_session_of_0_4_0_is_taken_up(db: Client) -> None:
+    rows = [[f"shop-{i}", 1, i + 1, "fe9be54e14e24a1d", "Af6b5U4T4kodAwKpOKtrPtYW7ITS5a4"] for i in range(100)]
+    exported = db.session(base64.urlsafe_b64encode(json.dumps(rows).encode()).decode().rstrip("=")).export_session()
+    assert json.loads(zlib.decompress(base64.urlsafe_b64decode(exported + "=="))) == rows
+
+
+@pytest.mark.parametrize("cookie", ["é", "!!", "e30", "W1sxXV0", "W1", "eJyLjgUA"])
 def test_a_damaged_session_is_refused(db: Client, cookie: str) -> None:
     with pytest.raises(homeport.InvalidError, match="damaged"):
         db.session(cookie)

@@ -14,7 +14,7 @@ from typing import Any
 
 import pytest
 
-from homeport import AsyncClient, Client, ClosedError, _process
+from homeport import AsyncClient, Client, ClosedError, UnavailableError, _process
 from homeport.testing import LocalCluster
 
 pytestmark = pytest.mark.filterwarnings("ignore:.*fork.*:DeprecationWarning")
@@ -84,6 +84,22 @@ def test_a_write_that_is_cancelled_or_closed_on_has_its_doubt() -> None:
 
     with socket.create_server(("127.0.0.1", 0), backlog=200) as silent:
         asyncio.run(main(silent))
+
+
+@pytest.mark.parametrize("timeout", [30, 7200])
+def test_a_process_that_was_frozen_for_an_hour_repeats_no_write(timeout: int, monkeypatch: pytest.MonkeyPatch) -> None:
+    clock = time.monotonic
+    monkeypatch.setattr(time, "sleep", lambda _: monkeypatch.setattr(time, "monotonic", lambda: clock() + 3600))
+    with socket.create_server(("127.0.0.1", 0)) as node, ThreadPoolExecutor(1) as thread:
+        db = Client(east=[f"http://127.0.0.1:{node.getsockname()[1]}"], token="t", cluster="c", timeout=timeout)
+        write = thread.submit(db.put, "acme", "k", 1)
+        with node.accept()[0] as connection:
+            connection.recv(4096)
+        with pytest.raises(UnavailableError, match="may have been applied"):
+            write.result()
+        node.setblocking(False)
+        with pytest.raises(BlockingIOError):
+            node.accept()
 
 
 def test_a_slow_lookup_is_no_silence(cluster: LocalCluster, tenant: str, monkeypatch: pytest.MonkeyPatch) -> None:

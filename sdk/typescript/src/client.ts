@@ -428,15 +428,10 @@ export class Client {
     while (page.next !== null) {
       const request = this.#listRequest(listing, { ...options, limit: pageItems, cursor: page.next });
       const written = this.#tokens.of(listing.tenant);
-      let answer: Answer;
-      if (options.snapshot) {
-        answer = await this.#cluster.call(request);
-      } else if (written === shown) {
-        answer = await this.#cluster.call(withToken(request, page.token, request.timeoutMs));
-      } else {
-        const floor = { epoch: page.epoch, seq: page.seq, span: "", token: page.token };
-        answer = await readAfter(this.#cluster, this.#tokens, listing.tenant, request, floor);
-      }
+      const floor = { epoch: page.epoch, seq: page.seq, span: "", token: page.token };
+      const answer = options.snapshot
+        ? await this.#cluster.call(request)
+        : await readAfter(this.#cluster, this.#tokens, listing.tenant, request, floor, shown);
       shown = written;
       page = pageOf(accepted(answer, options));
       yield* page.items;

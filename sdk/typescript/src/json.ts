@@ -4,7 +4,7 @@
 // no document can have been written to contain.
 
 import { randomUUID } from "node:crypto";
-import { InvalidError } from "./errors.js";
+import { InvalidError, UnavailableError } from "./errors.js";
 
 const numeral = /^(-?)(0|[1-9]\d*)(?:\.(\d+))?(?:[eE]([+-]?\d+))?$/;
 
@@ -52,6 +52,14 @@ function unmarked(value: unknown): unknown {
 
 /** Parses JSON. An integer beyond 2^53 becomes a bigint, and any other number that would change a Decimal. */
 export function decode(text: string): unknown {
+  try {
+    return parse(text);
+  } catch (cause) {
+    throw new UnavailableError(`the answer is not JSON: ${cause}`, { cause });
+  }
+}
+
+function parse(text: string): unknown {
   if (!mayBeInexact.test(text)) return JSON.parse(text);
   const guarded = text.replace(stringOrNumber, (t) => (t[0] === '"' || isExact(t) ? t : `"${mark}${t}"`));
   if (guarded.length === text.length) return JSON.parse(text);

@@ -9,7 +9,7 @@
 // - Every request names the cluster, and only an answer that repeats that name is believed.
 // - A write whose attempt may have arrived ends as a success, or with `outcomeUnknown`.
 // - A call chooses its node only once it has a turn to send, so none waits for a node that the client has left.
-// - An unconfirmed answer is returned only after the other region has been asked.
+// - An unconfirmed answer is returned only after the other region has been asked, or has just been found silent.
 
 import { pause } from "./alarm.js";
 import type * as api from "./api.js";
@@ -90,6 +90,8 @@ interface Miss {
 export class Region {
   avoided = false;
   nextProbe = 0;
+  /** No node has answered since one was found silent. */
+  silent = false;
   /** The last is for the requests that a cut would hold. */
   readonly lanes = { reads: new Lane(), writes: new Lane(), far: new Lane() };
   url: string;
@@ -113,6 +115,7 @@ export class Region {
   leave(url: string, strikes: number, silent = false): void {
     const now = performance.now();
     if (silent) this.#silentAt.set(url, now);
+    this.silent ||= silent;
     if (url !== this.url) return;
     const at = this.urls.indexOf(url);
     const others = [...this.urls.slice(at + 1), ...this.urls.slice(0, at)];
@@ -129,6 +132,7 @@ export class Region {
   /** Notes that a node has answered, if only to refuse. */
   hear(url: string): void {
     this.#silentAt.delete(url);
+    this.silent = false;
     if (url === this.url) this.#unansweredSince = undefined;
   }
 
@@ -145,6 +149,18 @@ export class Region {
   avoid(): void {
     this.avoided = true;
     this.nextProbe = performance.now() + probeGapMs;
+  }
+
+  /** Whether it is avoided, but for so long that one call should see if it is back. */
+  get due(): boolean {
+    return this.avoided && performance.now() >= this.nextProbe;
+  }
+
+  /** Returns whether it is due, and if so puts the next probe off, so that no other call waits for this answer. */
+  claimProbe(): boolean {
+    const { due } = this;
+    if (due) this.avoid();
+    return due;
   }
 
   trust(): void {
@@ -199,9 +215,9 @@ export class Cluster {
   async #detour({ timeoutMs, signal }: Request): Promise<Region> {
     const { local } = this;
     const other = this.other(local);
+    if (other?.claimProbe()) return other;
     if (other === undefined || other.avoided) return local;
-    if (performance.now() < local.nextProbe) return other;
-    local.avoid(); // so that no other call waits for the same answer
+    if (!local.claimProbe()) return other;
     const origin = local.url;
     if (await this.transport.probe(origin, "/readyz", Math.min(probePatienceMs, timeoutMs / 2), signal)) {
       local.trust();
@@ -215,9 +231,9 @@ export class Cluster {
 /** One request, through all its attempts. */
 class Call {
   readonly #started = performance.now();
-  readonly #deadline: number;
+  #deadline: number;
   /** A retry that the deadline cut short would only turn a plain refusal into an unknown outcome. */
-  readonly #lastRetry: number;
+  #lastRetry: number;
   #mayBeApplied = false;
   #far: boolean;
   #misses = 0;
@@ -252,16 +268,17 @@ class Call {
         continue;
       }
       if (!(outcome instanceof Answer)) {
-        region = this.#nextRegion(outcome, region);
+        await this.#pauseOrGiveUp();
+        region = this.#nextRegion(outcome, region); // only now, lest a call that gives up use up a probe
       } else if (outcome.error && this.#mayAppeal(outcome)) {
         this.#cause ??= { error: outcome.error };
+        await this.#pauseOrGiveUp();
         region = this.cluster.local;
       } else {
         if (!outcome.unconfirmed) region.trust();
         if (this.#far) this.cluster.cutOff.delete(kindOf(this.request));
         return outcome;
       }
-      await pause(this.#pauseOrGiveUp(this.#cause as Miss), this.request.signal);
     }
   }
 
@@ -269,7 +286,8 @@ class Call {
   async secondOpinion(doubtful: Answer): Promise<Answer> {
     doubtful.via.avoid();
     const other = this.cluster.other(doubtful.via);
-    for (let i = 0; other && i < strikesToAvoid && performance.now() < this.#lastRetry; i++) {
+    if (other === undefined || (other.silent && other.avoided && !other.claimProbe())) return doubtful;
+    for (let i = 0; i < strikesToAvoid && performance.now() < this.#lastRetry; i++) {
       const outcome = await this.#attemptInTurn(other);
       if (outcome === undefined) break;
       if (outcome instanceof Answer) {
@@ -344,13 +362,21 @@ class Call {
         return unanswered(url, reply);
       }
       region.hear(url);
-      if (reply.status < 300) return new Answer(reply, undefined, region);
+      if (reply.status < 300) {
+        // If a proxy has garbled a write's answer, the error is thrown here, and has the doubt.
+        if (request.idempotencyKey !== undefined && reply.body) decode(reply.body);
+        return new Answer(reply, undefined, region);
+      }
       const error = refusal(reply);
       if (error === undefined) return unanswered(url, reply);
       refused = error.problem?.outcome !== "unknown";
       return passing.has(error.code) ? { error, fromNode: true } : new Answer(reply, error, region);
     } finally {
-      if (request.idempotencyKey !== undefined && send.sent && !refused) this.#mayBeApplied = true;
+      if (request.idempotencyKey !== undefined && send.sent && !refused) {
+        this.#mayBeApplied = true;
+        this.#deadline = Math.min(this.#deadline, this.#started + keyProtectsMs);
+        this.#lastRetry = Math.min(this.#lastRetry, this.#deadline);
+      }
     }
   }
 
@@ -383,12 +409,12 @@ class Call {
   #nextRegion(miss: Miss, region: Region): Region {
     const other = this.cluster.other(region);
     if (other === undefined || this.pinned || miss.error.code === "overloaded") return region;
-    const scouting = this.cluster.isWorse(other);
-    if (scouting && performance.now() < other.nextProbe) return region;
-    const otherIsBetter = this.cluster.isWorse(region) || (miss.silent && this.#answering.includes(other));
+    if (this.cluster.isWorse(other) && !other.due) return region;
+    const otherMayServe = !other.avoided || other.due;
+    const otherIsBetter = (region.avoided && otherMayServe) || (miss.silent && this.#answering.includes(other));
     const wholeRegion = miss.fromNode && miss.error.code !== "unavailable";
     if (!(wholeRegion || otherIsBetter || this.#misses % strikesToAvoid === 0)) return region;
-    if (scouting) other.avoid(); // so that no other call waits for the same answer
+    other.claimProbe();
     return other;
   }
 
@@ -400,7 +426,8 @@ class Call {
   }
 
   /** The pause is a fifth of the call's age: a short fault costs little, and a long one is asked less often. */
-  #pauseOrGiveUp({ error, fromNode }: Miss): number {
+  async #pauseOrGiveUp(): Promise<void> {
+    const { error, fromNode } = this.#cause as Miss;
     const now = performance.now();
     let ms = Math.min(Math.max((now - this.#started) / 5, shortestPauseMs), longestPauseMs);
     if (error.code === "overloaded") {
@@ -409,10 +436,10 @@ class Call {
       ms = shortestPauseMs; // Its age says only how long some nodes kept it, and there are others.
     }
     ms *= 0.5 + Math.random();
-    const last = this.#mayBeApplied ? Math.min(this.#lastRetry, this.#started + keyProtectsMs) : this.#lastRetry;
     const allStrangers = this.cluster.regions.every((r) => r.urls.every((url) => this.#strangers.includes(url)));
-    if (allStrangers || error instanceof errors.TooLargeError || now + ms > last) throw error;
-    return ms;
+    if (allStrangers || error instanceof errors.TooLargeError || now + ms > this.#lastRetry) throw error;
+    await pause(ms, this.request.signal);
+    if (performance.now() >= this.#deadline) throw error; // The process was frozen.
   }
 }
 

@@ -4,16 +4,27 @@
 // region that returns on old disks loses seq 10 and gives out seq 5 in the same epoch. So a token is dropped only on a
 // node's word: for a later one of the same epoch and span, or once a read has asked what became of it.
 
+import { deflateSync, inflateSync } from "node:zlib";
 import { pause } from "./alarm.js";
-import { ClosedError, HomeportError, InvalidError, TenantNotFoundError, UnavailableError } from "./errors.js";
+import {
+  ClosedError,
+  HomeportError,
+  InvalidError,
+  TenantNotFoundError,
+  TrimmedError,
+  UnavailableError,
+} from "./errors.js";
 import { decode, encode } from "./json.js";
-import { header } from "./request.js";
-import type { Answer, Cluster, Request } from "./routing.js";
+import { header, query, segment } from "./request.js";
+import type { Answer, Cluster, Region, Request } from "./routing.js";
 
 // How long a node waits for a token's write.
 const tokenWaitMs = 1000;
 const questionTimeoutMs = 4000;
 const splitPauseMs = 250;
+// A cookie holds 4 kB. A shorter session stays in the form that clients of 0.4.0 read.
+const uncompressedBytes = 2000;
+const greatestSessionBytes = 64 << 20;
 
 /** A place in a tenant's history. The span is empty if no node has named it. */
 export interface Write {
@@ -62,14 +73,16 @@ export class Tokens {
     const rows = [...this.#written].flatMap(([tenant, writes]) =>
       writes.map((w) => [tenant, w.epoch, w.seq, w.span, w.token]),
     );
-    return Buffer.from(encode(rows)).toString("base64url");
+    const text = Buffer.from(encode(rows));
+    return (text.length > uncompressedBytes ? deflateSync(text) : text).toString("base64url");
   }
 
   static restore(exported: string): Tokens {
     const tokens = new Tokens();
     try {
-      const text = Buffer.from(exported, "base64url").toString();
-      const rows = decode(text);
+      const packed = Buffer.from(exported, "base64url");
+      const text = packed.indexOf("[") === 0 ? packed : inflateSync(packed, { maxOutputLength: greatestSessionBytes });
+      const rows = decode(text.toString());
       if (!Array.isArray(rows)) throw new TypeError("it is no list");
       for (const row of rows) {
         const shape = row.map((cell: unknown) => (typeof cell === "bigint" ? "number" : typeof cell)).join();
@@ -86,7 +99,9 @@ export class Tokens {
 }
 
 /**
- * Makes a read that shows the session's writes to the tenant, and the floor if there is one.
+ * Makes a read that shows the session's writes to the tenant.
+ *
+ * A list's later page must also show its floor, which is the page before. That stands for the writes it has shown.
  *
  * A request takes one token, so it gets the latest. Any other write that is in force there comes before that one, so
  * the answer shows it. The same region is then asked whether each is.
@@ -97,10 +112,13 @@ export async function readAfter(
   tenant: string,
   request: Request,
   floor?: Write,
+  shown = none,
 ): Promise<Answer> {
   const deadline = performance.now() + request.timeoutMs;
+  const read = { cluster, tokens, tenant, request, floor, deadline };
   for (;;) {
-    const writes = tokens.of(tenant).concat(floor ?? none);
+    const unshown = tokens.of(tenant).filter((write) => !shown.includes(write));
+    const writes = unshown.concat(floor ?? none);
     const latest = writes.sort(inOrder).pop();
     if (latest === undefined) return cluster.call(request);
     const answer = await cluster.call(withToken(request, latest.token, deadline - performance.now()));
@@ -108,14 +126,14 @@ export async function readAfter(
       tokens.forget(tenant, latest);
       continue;
     }
-    if (cutOff(answer)) replaceWithSurvivor(tokens, tenant, latest, answer);
+    if (cutOff(answer)) return report(read, latest, answer);
     if (!served(answer) || answer.unconfirmed) return answer;
     for (let earlier = writes[0]; earlier !== undefined; earlier = writes[0]) {
-      const fate = await askAgain(cluster, answer, request, earlier, deadline);
+      const fate = await askAgain(read, answer, earlier);
       if (fate === undefined) break;
+      if (cutOff(fate)) return report(read, earlier, fate, latest);
       // The session does not keep the floor in its place.
       if (latest !== floor || !served(fate)) tokens.forget(tenant, earlier);
-      if (cutOff(fate)) return fate;
       writes.shift();
     }
     if (writes.length === 0) return answer;
@@ -131,17 +149,42 @@ export function withToken(request: Request, token: string, timeoutMs: number): R
   return { ...request, headers, timeoutMs, waitMs: tokenWaitMs };
 }
 
+/** What the questions of one read share. */
+interface Read {
+  cluster: Cluster;
+  tokens: Tokens;
+  tenant: string;
+  request: Request;
+  floor: Write | undefined;
+  deadline: number;
+}
+
+/** Returns what a region says of a write, or undefined. The question is a list of no records, so any line carries it. */
+async function ask(read: Read, via: Region, latest: boolean, write: Write): Promise<Answer | undefined> {
+  const path = `/v1/tenants/${segment("a tenant", read.tenant)}/records${query({ prefix: "~~~", limit: 1, latest })}`;
+  const timeoutMs = Math.min(questionTimeoutMs, read.deadline - performance.now());
+  if (timeoutMs <= 0) return undefined;
+  const question = { ...read.request, method: "GET", path, headers: {}, body: null, far: latest };
+  try {
+    return await read.cluster.call(withToken(question, write.token, timeoutMs), via);
+  } catch (error) {
+    if (!(error instanceof HomeportError) || error instanceof ClosedError) throw error;
+    return undefined;
+  }
+}
+
 /**
  * Returns what the region that gave the first answer says of a write, or undefined if it cannot be asked.
  *
- * The other region's word would not do: a deposed region still serves a write that the survivor has stranded.
+ * The other region's word would not do: a deposed region still serves a write that the survivor has stranded. Behind a
+ * gateway the client cannot choose the region, but `latest` reaches the owner.
  */
-async function askAgain(cluster: Cluster, first: Answer, request: Request, write: Write, deadline: number) {
-  for (const via of new Set([first.via, cluster.regions.find((r) => r.name === first.answerer) ?? first.via])) {
-    const timeoutMs = Math.min(questionTimeoutMs, deadline - performance.now());
-    const fate = await cluster.call(withToken(request, write.token, timeoutMs), via).catch((error) => {
-      if (!(error instanceof HomeportError) || error instanceof ClosedError) throw error;
-    });
+async function askAgain(read: Read, first: Answer, write: Write): Promise<Answer | undefined> {
+  const answerer = read.cluster.regions.find((region) => region.name === first.answerer) ?? first.via;
+  const ways = [...new Set([first.via, answerer])].map((via) => ({ via, latest: read.request.far }));
+  if (!read.request.far) ways.push({ via: first.via, latest: true });
+  for (const { via, latest } of ways) {
+    const fate = await ask(read, via, latest, write);
     if (!fate) continue;
     if (cutOff(fate) || ofDeletedTenant(fate)) return fate;
     if (fate.error instanceof InvalidError) throw fate.error;
@@ -150,12 +193,30 @@ async function askAgain(cluster: Cluster, first: Answer, request: Request, write
   return undefined;
 }
 
-/** The token also stood for earlier writes that survive, which a replica that lags may still lack. */
-function replaceWithSurvivor(tokens: Tokens, tenant: string, write: Write, { reply: { headers } }: Answer): void {
+/**
+ * Returns one refusal for all of the session's writes that are undone, now that one write or the floor is.
+ * The floor may be anybody's write, so if only that is undone, the list has just to begin again.
+ */
+async function report(read: Read, write: Write, refusal: Answer, inForce?: Write): Promise<Answer> {
+  const undone: [Write, Answer][] = [];
+  for (const kept of read.tokens.of(read.tenant).toSorted(inOrder)) {
+    if (kept === inForce) continue;
+    const fate = kept === write ? refusal : await ask(read, refusal.via, false, kept);
+    if (fate && cutOff(fate)) undone.push([kept, fate]);
+  }
+  // Only after the last wait, so that an aborted call drops no report.
+  for (const [kept, fate] of undone) replaceWithSurvivor(read, kept, fate);
+  if (undone.length > 0 || write !== read.floor) return undone.at(-1)?.[1] ?? refusal;
+  throw new TrimmedError("a failover has undone a write that an earlier page showed; begin the list again");
+}
+
+/** The last token also stood for earlier writes that survive, which a replica that lags may still lack. */
+function replaceWithSurvivor({ tokens, tenant }: Read, write: Write, { reply: { headers } }: Answer): void {
   tokens.forget(tenant, write);
   const { "homeport-token": token, "homeport-epoch": epoch, "homeport-seq": seq } = headers;
-  if (token && epoch)
+  if (token && epoch && tokens.of(tenant).every((kept) => inOrder(kept, write) < 0)) {
     tokens.remember(tenant, { epoch: decode(epoch) as Write["epoch"], seq: Number(seq), span: "", token });
+  }
 }
 
 function served({ error }: Answer): boolean {

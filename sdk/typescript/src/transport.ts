@@ -126,8 +126,8 @@ class Exchange implements Dispatcher.DispatchHandler {
 
   onRequestStart(controller: Dispatcher.DispatchController): void {
     this.#controller = controller;
-    if (this.#ended) {
-      controller.abort(new Error("given up"));
+    if (this.#ended || performance.now() >= this.send.deadline) {
+      controller.abort(new Error("no connection before the deadline"));
       return;
     }
     this.send.sent = true;

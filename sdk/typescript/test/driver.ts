@@ -20,6 +20,7 @@ interface Order {
 const root = Client.fromClusterFile(process.argv[2] ?? "");
 let db = root;
 let feed: AsyncGenerator<api.ChangesResponse, void> | undefined;
+let listed: AsyncGenerator<unknown, void>;
 const copy = new Map<string, unknown>();
 const lingering: Promise<unknown>[] = [];
 
@@ -97,6 +98,13 @@ async function obey({ tenant, key, value, timeout_ms: timeoutMs, ...order }: Ord
       return (await db.get(tenant, key, { latest: order.latest, timeoutMs })).value;
     case "records":
       return records(tenant, timeoutMs);
+    case "begin":
+      listed = db.records(tenant);
+      await listed.next();
+      return null;
+    case "finish":
+      await exhaust(listed);
+      return null;
     case "replay": {
       const keys = [];
       for await (const item of db.stranded({ tenant, state: "open", complete: true, timeoutMs })) {

@@ -32,9 +32,10 @@ type records = map[string]json.RawMessage
 
 type driver struct {
 	*client.Client
-	nextPage  func() (*pb.ChangesResponse, error, bool)
-	copied    records
-	lingering chan error
+	nextPage   func() (*pb.ChangesResponse, error, bool)
+	nextRecord func() (*pb.Record, error, bool)
+	copied     records
+	lingering  chan error
 }
 
 func main() {
@@ -130,6 +131,16 @@ func (d *driver) obey(o order) (any, error) {
 		return json.RawMessage(read.GetValue()), err
 	case "records":
 		return d.records(ctx, o.Tenant)
+	case "begin":
+		d.nextRecord, _ = iter.Pull2(d.Records(context.Background(), o.Tenant, ""))
+		_, err, _ := d.nextRecord()
+		return nil, err
+	case "finish":
+		for {
+			if _, err, more := d.nextRecord(); err != nil || !more {
+				return nil, err
+			}
+		}
 	case "replay":
 		return d.replay(ctx, o.Tenant)
 	case "follow":

@@ -406,11 +406,9 @@ class Calls:
             written = self.tokens.of(listing.tenant)
             if options.get("snapshot"):
                 answer = yield from self.cluster.call(request)
-            elif written == shown:
-                answer = yield from self.cluster.call(with_token(request, page.token, request.timeout))
             else:
                 floor = Write(page.epoch, page.seq, "", page.token)
-                answer = yield from read_after(self.cluster, self.tokens, listing.tenant, request, floor)
+                answer = yield from read_after(self.cluster, self.tokens, listing.tenant, request, floor, shown)
             shown = written
             page = self._page(_accepted(answer, options))
             yield Emit(page.items)

@@ -8,7 +8,7 @@ Invariants:
 - Every request names the cluster, and only an answer that repeats that name is believed.
 - A write whose attempt may have arrived ends as a success, or with `outcome_unknown`.
 - A call chooses its node only once it has a turn to send, so none waits for a node that the client has left.
-- An unconfirmed answer is returned only after the other region has been asked.
+- An unconfirmed answer is returned only after the other region has been asked, or has just been found silent.
 
 Threads share a Cluster with no lock. A lost update only makes one call try a worse node first.
 """
@@ -102,6 +102,8 @@ class Region:
         self.url = urls[first]
         self.avoided = False
         self.next_probe = 0.0
+        self.silent = False
+        """No node has answered since one was found silent."""
         self._strikes = 0
         self._silent_at = dict.fromkeys(urls, -math.inf)
         self._unanswered_since = math.inf  # the start of the oldest request that its caller gave up on at this node
@@ -114,6 +116,7 @@ class Region:
         now = time.monotonic()
         if silent:
             self._silent_at[url] = now
+            self.silent = True
         if url != self.url:
             return
         at = self.urls.index(url)
@@ -129,6 +132,7 @@ class Region:
     def hear(self, url: str) -> None:
         """Note that a node has answered, if only to refuse."""
         self._silent_at[url] = -math.inf
+        self.silent = False
         if url == self.url:
             self._unanswered_since = math.inf
 
@@ -144,6 +148,17 @@ class Region:
     def avoid(self) -> None:
         self.avoided = True
         self.next_probe = time.monotonic() + _PROBE_GAP
+
+    def is_due(self) -> bool:
+        """Whether it is avoided, but for so long that one call should see if it is back."""
+        return self.avoided and time.monotonic() >= self.next_probe
+
+    def claim_probe(self) -> bool:
+        """Return whether it is due, and if so put the next probe off, so that no other call waits for this answer."""
+        due = self.is_due()
+        if due:
+            self.avoid()
+        return due
 
     def trust(self) -> None:
         self.avoided = False
@@ -194,11 +209,12 @@ class Cluster:
         if not local.avoided:
             return local
         other = self.other(local)
+        if other is not None and other.claim_probe():
+            return other
         if other is None or other.avoided:
             return local
-        if time.monotonic() < local.next_probe:
+        if not local.claim_probe():
             return other
-        local.avoid()  # so that no other call waits for the same answer
         url = local.url
         patience = min(_PROBE_PATIENCE, timeout / 2)
         probe = Send("GET", url, "/readyz", {}, None, patience, time.monotonic() + patience)
@@ -240,9 +256,11 @@ class _Call:
                 region = self._cluster.other(region) or region
                 continue
             if isinstance(outcome, _Miss):
-                region = self._next_region(outcome, region)
+                yield from self._pause_or_give_up()
+                region = self._next_region(outcome, region)  # only now, lest a call that gives up use up a probe
             elif self._may_appeal(outcome):
                 self._cause = self._cause or _Miss(outcome.error or UnavailableError("no answer"))
+                yield from self._pause_or_give_up()
                 region = self._cluster.local
             else:
                 if not outcome.unconfirmed:
@@ -250,14 +268,17 @@ class _Call:
                 if self._far:
                     self._cluster.cut_off.discard(self._request.kind)
                 return outcome
-            yield Pause(self._pause_or_give_up())
 
     def second_opinion(self, doubtful: Answer) -> Plan[Answer]:
         """Ask the other region for a confirmed answer, and fall back on the doubtful one."""
         doubtful.via.avoid()
         other = self._cluster.other(doubtful.via)
+        if other is None:
+            return doubtful
+        if other.silent and other.avoided and not other.claim_probe():
+            return doubtful
         for _ in range(_STRIKES_TO_AVOID):
-            if other is None or time.monotonic() > self._last_retry:
+            if time.monotonic() > self._last_retry:
                 break
             outcome = yield from self._attempt_in_turn(other)
             if isinstance(outcome, _Miss):
@@ -326,6 +347,8 @@ class _Call:
                 return _unanswered(url, reply)
             region.hear(url)
             if reply.status < 300:
+                if request.writes and reply.body:
+                    _json.decode(reply.body)  # If a proxy has garbled it, the error is raised here, and has the doubt.
                 return Answer(reply, None, region)
             error = _refusal(reply)
             if error is None:
@@ -333,7 +356,10 @@ class _Call:
             refused = error.problem.get("outcome") != "unknown"
             return _Miss(error, from_node=True) if error.code in PASSING else Answer(reply, error, region)
         finally:
-            self._may_be_applied |= request.writes and send.sent and not refused
+            if request.writes and send.sent and not refused:
+                self._may_be_applied = True
+                self._deadline = min(self._deadline, self._started + _KEY_PROTECTS)
+                self._last_retry = min(self._last_retry, self._deadline)
 
     def _send(self, method: str, url: str, path: str, headers: dict[str, bytes], body: bytes | None) -> Send:
         usual = _WRITE_PATIENCE if self._request.writes else _READ_PATIENCE
@@ -368,16 +394,14 @@ class _Call:
         other = self._cluster.other(region)
         if other is None or self._pinned or miss.error.code == "overloaded":
             return region
-        now = time.monotonic()
-        scouting = self._cluster.is_worse(other)
-        if scouting and now < other.next_probe:
+        if self._cluster.is_worse(other) and not other.is_due():
             return region
         whole_region = miss.from_node and miss.error.code != "unavailable"
-        other_is_better = self._cluster.is_worse(region) or (miss.silent and other in self._answering)
+        other_may_serve = not other.avoided or other.is_due()
+        other_is_better = (region.avoided and other_may_serve) or (miss.silent and other in self._answering)
         if not (whole_region or other_is_better or self._misses % _STRIKES_TO_AVOID == 0):
             return region
-        if scouting:
-            other.avoid()  # so that no other call waits for the same answer
+        other.claim_probe()
         return other
 
     def _may_appeal(self, answer: Answer) -> bool:
@@ -386,7 +410,7 @@ class _Call:
             return False
         return self._cluster.local in self._answering or self._cluster.local not in self._asked
 
-    def _pause_or_give_up(self) -> float:
+    def _pause_or_give_up(self) -> Plan[None]:
         """The pause is a fifth of the call's age: a short fault costs little, and a long one is asked less often."""
         assert self._cause is not None
         error = self._cause.error
@@ -397,14 +421,13 @@ class _Call:
         elif self._misses <= 2 * _STRIKES_TO_AVOID and not self._cause.from_node:
             pause = _SHORTEST_PAUSE  # Its age says only how long some nodes kept it, and there are others.
         pause *= random.uniform(0.5, 1.5)
-        last = self._last_retry
-        if self._may_be_applied:
-            last = min(last, self._started + _KEY_PROTECTS)
         addresses = sum(len(region.urls) for region in self._cluster.regions.values())
         hopeless = len(self._strangers) == addresses or isinstance(error, TooLargeError)
-        if hopeless or now + pause > last:
+        if hopeless or now + pause > self._last_retry:
             raise error
-        return pause
+        yield Pause(pause)
+        if time.monotonic() >= self._deadline:  # The process was frozen.
+            raise error
 
 
 def _refuses_credential(answer: Answer) -> bool:

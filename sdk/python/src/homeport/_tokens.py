@@ -8,12 +8,14 @@ node's word: for a later one of the same epoch and span, or once a read has aske
 import base64
 import dataclasses
 import time
+import zlib
+from collections.abc import Sequence
 from typing import NamedTuple
 
 from . import _json, _process
 from ._plan import Pause, Plan
-from ._request import header
-from ._routing import Answer, Cluster, Request
+from ._request import header, query, segment
+from ._routing import Answer, Cluster, Region, Request
 from .errors import (
     ClosedError,
     HomeportError,
@@ -21,12 +23,15 @@ from .errors import (
     LostError,
     StrandedError,
     TenantNotFoundError,
+    TrimmedError,
     UnavailableError,
 )
 
 _TOKEN_WAIT = 1.0  # seconds for which a node waits for a token's write
 _QUESTION_TIMEOUT = 4.0
 _SPLIT_PAUSE = 0.25
+_UNCOMPRESSED_BYTES = 2000  # A cookie holds 4 kB. A shorter session stays in the form that clients of 0.4.0 read.
+_GREATEST_SESSION_BYTES = 64 << 20
 
 
 class Write(NamedTuple):
@@ -68,15 +73,19 @@ class Tokens:
         """The TypeScript client has the same format."""
         with _process.current().lock:
             rows = [[tenant, *write] for tenant, writes in self._written.items() for write in writes]
-        return base64.urlsafe_b64encode(_json.encode(rows)).decode().rstrip("=")
+        packed = _json.encode(rows)
+        if len(packed) > _UNCOMPRESSED_BYTES:
+            packed = zlib.compress(packed)
+        return base64.urlsafe_b64encode(packed).decode().rstrip("=")
 
     @classmethod
     def restore(cls, exported: str) -> "Tokens":
         tokens = cls()
         damaged = InvalidError("the session is damaged; pass just what export_session returned")
         try:
-            rows = _json.decode(base64.b64decode(exported + "=" * (-len(exported) % 4), b"-_", validate=True))
-        except (TypeError, ValueError, HomeportError) as error:
+            packed = base64.b64decode(exported + "=" * (-len(exported) % 4), b"-_", validate=True)
+            rows = _json.decode(packed if packed.startswith(b"[") else _decompressed(packed))
+        except (TypeError, ValueError, zlib.error, HomeportError) as error:
             raise damaged from error
         if not isinstance(rows, list):
             raise damaged
@@ -88,17 +97,34 @@ class Tokens:
         return tokens
 
 
+def _decompressed(packed: bytes) -> bytes:
+    stream = zlib.decompressobj()
+    text = stream.decompress(packed, _GREATEST_SESSION_BYTES)
+    if not stream.eof:
+        raise ValueError("it is cut short, or too long")
+    return text
+
+
 def read_after(
-    cluster: Cluster, tokens: Tokens, tenant: str, request: Request, floor: Write | None = None
+    cluster: Cluster,
+    tokens: Tokens,
+    tenant: str,
+    request: Request,
+    floor: Write | None = None,
+    shown: Sequence[Write] = (),
 ) -> Plan[Answer]:
-    """Make a read that shows the session's writes to the tenant, and the floor if there is one.
+    """Make a read that shows the session's writes to the tenant.
+
+    A list's later page must also show its floor, which is the page before. That stands for the writes it has shown.
 
     A request takes one token, so it gets the latest. Any other write that is in force there comes before that one, so
     the answer shows it. The same region is then asked whether each is.
     """
     deadline = time.monotonic() + request.timeout
+    read = _Read(cluster, tokens, tenant, request, floor, deadline)
     while True:
-        writes = sorted((*tokens.of(tenant), floor) if floor else tokens.of(tenant))
+        writes = [write for write in tokens.of(tenant) if write not in shown]
+        writes = sorted([*writes, floor] if floor else writes)
         if not writes:
             return (yield from cluster.call(request))
         latest = writes.pop()
@@ -107,17 +133,17 @@ def read_after(
             tokens.forget(tenant, latest)
             continue
         if _cut_off(answer):
-            _replace_with_survivor(tokens, tenant, latest, answer)
+            return (yield from _report(read, latest, answer))
         if not _served(answer) or answer.unconfirmed:
             return answer
         for earlier in writes:
-            fate = yield from _ask_again(cluster, answer, request, earlier, deadline)
+            fate = yield from _ask_again(read, answer, earlier)
             if fate is None:
                 break
+            if _cut_off(fate):
+                return (yield from _report(read, earlier, fate, in_force=latest))
             if latest != floor or not _served(fate):  # The session does not keep the floor in its place.
                 tokens.forget(tenant, earlier)
-            if _cut_off(fate):
-                return fate
         else:
             return answer
         if time.monotonic() + 2 * _SPLIT_PAUSE > deadline:
@@ -132,18 +158,45 @@ def with_token(request: Request, token: str, timeout: float) -> Request:
     return dataclasses.replace(request, headers=headers, timeout=timeout, wait=_TOKEN_WAIT)
 
 
-def _ask_again(cluster: Cluster, first: Answer, request: Request, write: Write, deadline: float) -> Plan[Answer | None]:
+class _Read(NamedTuple):
+    """What the questions of one read share."""
+
+    cluster: Cluster
+    tokens: Tokens
+    tenant: str
+    request: Request
+    floor: Write | None
+    deadline: float
+
+
+def _ask(read: _Read, via: Region, latest: bool, write: Write) -> Plan[Answer | None]:
+    """Return what a region says of a write, or None. The question is a list of no records, so any line carries it."""
+    timeout = min(_QUESTION_TIMEOUT, read.deadline - time.monotonic())
+    if timeout <= 0:
+        return None
+    parameters = query({"prefix": "~~~", "limit": 1, "latest": latest})
+    question = Request(
+        "GET", f"/v1/tenants/{segment('a tenant', read.tenant)}/records{parameters}", timeout, far=latest
+    )
+    try:
+        return (yield from read.cluster.call(with_token(question, write.token, timeout), only_via=via))
+    except ClosedError:
+        raise
+    except HomeportError:
+        return None
+
+
+def _ask_again(read: _Read, first: Answer, write: Write) -> Plan[Answer | None]:
     """Return what the region that gave the first answer says of a write, or None if it cannot be asked.
 
-    The other region's word would not do: a deposed region still serves a write that the survivor has stranded.
+    The other region's word would not do: a deposed region still serves a write that the survivor has stranded. Behind a
+    gateway the client cannot choose the region, but `latest` reaches the owner.
     """
-    for via in dict.fromkeys([first.via, cluster.regions.get(first.answerer, first.via)]):
-        timeout = min(_QUESTION_TIMEOUT, deadline - time.monotonic())
-        try:
-            fate = yield from cluster.call(with_token(request, write.token, timeout), only_via=via)
-        except ClosedError:
-            raise
-        except HomeportError:
+    latest = read.request.far
+    answerer = read.cluster.regions.get(first.answerer, first.via)
+    for via, at_owner in dict.fromkeys([(first.via, latest), (answerer, latest), (first.via, True)]):
+        fate = yield from _ask(read, via, at_owner, write)
+        if fate is None:
             continue
         if _cut_off(fate) or _of_deleted_tenant(fate):
             return fate
@@ -154,11 +207,30 @@ def _ask_again(cluster: Cluster, first: Answer, request: Request, write: Write, 
     return None
 
 
+def _report(read: _Read, write: Write, refusal: Answer, in_force: Write | None = None) -> Plan[Answer]:
+    """Return one refusal for all of the session's writes that are undone, now that one write or the floor is.
+
+    The floor may be anybody's write, so if only that is undone, the list has just to begin again.
+    """
+    undone = []
+    for kept in sorted(read.tokens.of(read.tenant)):
+        if kept == in_force:
+            continue
+        fate = refusal if kept == write else (yield from _ask(read, refusal.via, False, kept))
+        if fate is not None and _cut_off(fate):
+            undone.append((kept, fate))
+    for kept, fate in undone:  # only after the last wait, so that a cancelled call drops no report
+        _replace_with_survivor(read.tokens, read.tenant, kept, fate)
+    if undone or write != read.floor:
+        return undone[-1][1] if undone else refusal
+    raise TrimmedError("a failover has undone a write that an earlier page showed; begin the list again")
+
+
 def _replace_with_survivor(tokens: Tokens, tenant: str, write: Write, refusal: Answer) -> None:
-    """The token also stood for earlier writes that survive, which a replica that lags may still lack."""
+    """The last token also stood for earlier writes that survive, which a replica that lags may still lack."""
     tokens.forget(tenant, write)
     headers = refusal.reply.headers
-    if token := headers.get("homeport-token"):
+    if (token := headers.get("homeport-token")) and all(kept < write for kept in tokens.of(tenant)):
         tokens.remember(tenant, Write(int(headers["homeport-epoch"]), int(headers["homeport-seq"]), "", token))
 
 

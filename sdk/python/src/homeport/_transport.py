@@ -196,6 +196,8 @@ class Transport:
 
     def _exchange(self, connection: Connection, send: Send) -> Plan[Reply]:
         self._check_open()
+        if time.monotonic() >= send.deadline:
+            raise TimeoutError("no connection before the deadline")
         connection.begin(send.method, send.path, send.headers | _trace_headers(), send.body)
         send.sent = True
         moved_at = time.monotonic()

@@ -1,0 +1,15 @@
+# 2490. A frozen client could make a write twice
+
+**How it showed.** It did not, outside our tests. A Python or TypeScript process that was frozen for an hour between two attempts would send the second, after its idempotency key had expired.
+
+**Cause.** The deadline and the key's 55 minutes were checked before a pause, and not after it.
+
+**Fix.** A doubt shortens the call's one deadline to those 55 minutes. That is checked after each pause, and again once the connection is open.
+
+**What is left.** The monotonic clock may stand still while a whole machine sleeps. The Go client has that limit too.
+
+**Cost.** None.
+
+**Test.** `test_a_process_that_was_frozen_for_an_hour_repeats_no_write`, and the same in `waits.test.ts`.
+
+**Found by** a model, by reading.
