@@ -831,11 +831,13 @@ what that cost, which test shows it and who found it.
 - [2301. Gates asked for the newest level](bugs/2301-gates-asked-for-the-newest-level.md)
 - [2302. Expiry deleted a record whose time was put off](bugs/2302-expiry-deleted-a-record-whose-time-was-put-off.md)
 - [2303. A rejoin revived an expiring index](bugs/2303-a-rejoin-revived-an-expiring-index.md)
+- [2308. A replay made a guard true again](bugs/2308-a-replay-made-a-guard-true-again.md)
 - [2309. A record's deletion was redirected to its tenant](bugs/2309-a-records-deletion-was-redirected-to-its-tenant.md)
 - [2310. A word left out a running node](bugs/2310-a-word-left-out-a-running-node.md)
 - [2311. A tenant's token could end its numbers](bugs/2311-a-tenants-token-could-end-its-numbers.md)
 - [2314. A takeover misled a snapshot's reader, and a feed that began in a cut](bugs/2314-a-takeover-misled-snapshots-and-from-now.md)
 - [2316. Going back to 0.3.0 condemned a replica, and broke a gateway's list](bugs/2316-going-back-to-the-third-release.md)
+- [2317. A proposer rehearsed a replay on live state](bugs/2317-a-proposer-rehearsed-on-live-state.md)
 - [2330. Forked workers got each other's records](bugs/2330-forked-workers-got-each-others-records.md)
 - [2331. A query missed the Go client's own writes](bugs/2331-a-query-missed-the-clients-own-writes.md)
 - [2332. TypeScript saved other values than it was given](bugs/2332-typescript-saved-other-values-than-it-was-given.md)
@@ -844,6 +846,7 @@ what that cost, which test shows it and who found it.
 - [2335. Python collapsed under a gather, and leaked sockets](bugs/2335-python-collapsed-under-a-gather-and-leaked-sockets.md)
 - [2336. The clients waited for the wrong things](bugs/2336-the-clients-waited-for-the-wrong-things.md)
 - [2337. One document stopped a consumer of the feed](bugs/2337-one-document-stopped-a-consumer-of-the-feed.md)
+- [2338. The manual taught wrong results](bugs/2338-the-manual-taught-wrong-results.md)
 - [2340. A rejoin of many shards stopped for good](bugs/2340-a-rejoin-of-many-shards-stopped-for-good.md)
 - [2342. One damaged byte at the witness fenced both regions](bugs/2342-one-damaged-byte-at-the-witness-fenced-both-regions.md)
 - [2345. Compressed calls escaped the memory budget](bugs/2345-compressed-calls-escaped-the-memory-budget.md)
@@ -851,7 +854,10 @@ what that cost, which test shows it and who found it.
 - [2350. `verify` gave up on a busy cluster](bugs/2350-verify-gave-up-on-a-busy-cluster.md)
 - [2358. One caller's request ended another's](bugs/2358-one-callers-request-ended-anothers.md)
 - [2359. A flood had a gateway refuse its neighbour](bugs/2359-a-flood-had-a-gateway-refuse-its-neighbour.md)
+- [2416. The directory's leader hid a cell from every node](bugs/2416-the-directorys-leader-hid-a-cell-from-all.md)
+- [2417. A node that cannot hear another cell's leader refuses that cell's requests](bugs/2417-a-node-that-cannot-hear-another-cells-leader.md)
 - [2420. An abandoned log left a gap in a current archive](bugs/2420-an-abandoned-log-left-a-gap-in-a-current-archive.md)
+- [2460. A later branch reopened an order whose goods were restocked](bugs/2460-a-later-branch-reopened-an-order.md)
 
 ## Old words and new
 

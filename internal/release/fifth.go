@@ -5,6 +5,7 @@ package release
 
 // SealedIdentity gives a data folder's IDENTITY a checksum.
 const SealedIdentity = fifth
+
 // EveryOverrideMarked has a replay mark whatever it writes over a record that is not as its write found it, and has a
 // min and a max mind those marks.
 const EveryOverrideMarked = fifth

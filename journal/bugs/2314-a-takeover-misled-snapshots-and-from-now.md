@@ -6,6 +6,6 @@
 
 **Fix.** A snapshot whose moment is stranded or lost is `trimmed`. A place that has been given nothing of its unsafe entries goes back to the fork offset, if its check shows the same incarnations, and follows the logs from there.
 
-**Test.** `TestALaterPageIsNotToldOfAnothersStrandedWrite`. `TestFromNowOutlivesTheStrandingOfWhereItBegan` had demanded the reset, and now demands the write.
+**Test.** `TestALaterPageIsNotToldOfAnothersStrandedWrite`. `TestFromNowOutlivesTheStrandingOfWhereItBegan` had demanded the reset, and now demands the write. `TestASnapshotOfWritesThatWereThenStrandedIsRefused` demands `trimmed`.
 
 **Found by** a model, testing on real processes.

@@ -6,6 +6,6 @@
 
 **Fix.** A tenant's further snapshots must leave as much free as the tenant then holds, and make room only among its own. Only a tenant's first can end another's that rests, when many tenants together have filled the memory. The fifth replaces the idlest. A gateway forgets no token for the answer to a call that was pinned to the other region. A GET with a key is `invalid`.
 
-**Test.** `TestOneTenantsSnapshotsEndNoneOfAnothers`, `TestATenantsFifthSnapshotReplacesItsIdlest`, `TestOnlyTheCallThatIsPinnedMeetsTheOtherRegionsRefusalOfAToken`, and the guards' test of every route.
+**Test.** `TestOneTenantsSnapshotsEndNoneOfAnothers`, `TestATenantsFifthSnapshotReplacesItsIdlest`, `TestOnlyTheCallThatIsPinnedMeetsTheOtherRegionsRefusalOfAToken`, and the guards' test of every route. `TestATenantsOwnSnapshotsCannotStopABackup` had demanded the refusal, and now demands that only the last four are held.
 
 **Found by** a model, testing on real processes.

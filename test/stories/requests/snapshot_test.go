@@ -87,7 +87,7 @@ func TestASnapshotOfWritesThatWereThenStrandedIsRefused(t *testing.T) {
 	c.Thaw(East)
 	c.Heal()
 	c.Converge()
-	c.Expect(pb.Code_CODE_STRANDED, East, restOf(first))
+	c.Expect(pb.Code_CODE_TRIMMED, East, restOf(first))
 }
 
 func TestATenantsOwnSnapshotsCannotStopABackup(t *testing.T) {
@@ -95,13 +95,15 @@ func TestATenantsOwnSnapshotsCannotStopABackup(t *testing.T) {
 	c.Create("acme", East)
 	own := c.TokenOf(East, "bob", "acme")
 	leader, _ := c.LeaderOf(East, "acme")
-	var refusal *pb.Error
-	for i := 0; i < 10 && refusal == nil; i++ {
-		c.Must(East, Put("acme", "a", fmt.Sprint(i), ""))
-		refusal = c.DoAt(leader, own(snapshot(&pb.SnapshotRequest{Hold: true}))).GetError()
+	var moments []string
+	for i := range 10 {
+		moments = append(moments, writeAndRead(c, own, &pb.SnapshotRequest{Tenant: "acme", Hold: true}, i).GetSnapshot().GetMoment())
 	}
-	Equal(c, "the refusal", refusal.GetCode(), pb.Code_CODE_OVERLOADED)
-	Equal(c, "an operator's page", recordsOf(c.DoAt(leader, snapshot(&pb.SnapshotRequest{Hold: true}))), "a=4 ")
+	for i, moment := range moments {
+		held := c.DoAt(leader, own(snapshot(&pb.SnapshotRequest{Moment: &moment}))).GetError() == nil
+		Equal(c, fmt.Sprint("that it holds moment ", i), held, i >= len(moments)-4)
+	}
+	Equal(c, "an operator's page", recordsOf(c.DoAt(leader, snapshot(&pb.SnapshotRequest{Hold: true}))), "a=9 ")
 }
 
 // writeAndRead writes a tenant, and then asks its leader for a page with the tenant's own token.

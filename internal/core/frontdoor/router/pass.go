@@ -176,7 +176,10 @@ func (r *relay) nextHop(j *job, local *shard.Shard) (machine.Peer, bool) {
 	replicas := topology.Shards[j.Group]
 	for i := range replicas {
 		m := topology.Members[replicas[(j.hops+i)%len(replicas)]]
-		if !m.Down && !r.leaderWatch.shuns(m.Peer, j, len(replicas)) && m.Name != r.m.Self().Name {
+		if m.Name == r.m.Self().Name || r.leaderWatch.shuns(m.Peer, j, len(replicas)) {
+			continue
+		}
+		if r.leaderWatch.reaches(m, j, len(replicas)) {
 			return m.Peer, true
 		}
 	}

@@ -45,6 +45,7 @@ type leaderWatch struct {
 
 	delegates     map[machine.Peer]*delegate
 	stoppingUntil map[machine.Peer]machine.Instant // see drain.go
+	contacts      map[machine.Peer]contact         // see hearsay.go
 }
 
 // watchDelegate notes that a write is being passed to a node. It returns done, wrapped so as to note the end of that.

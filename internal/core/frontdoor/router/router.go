@@ -158,6 +158,7 @@ func New(m machine.Machine, shards int, parts Parts) *Router {
 		m: m, deadlines: deadlines, directory: r.Directory,
 		peers:     &r.peers,
 		delegates: map[machine.Peer]*delegate{},
+		contacts:  map[machine.Peer]contact{},
 	}
 	r.leaderWatch.hearStops()
 	r.remoteView = remoteView{
