@@ -21,7 +21,7 @@ var healthMutants = []mutant{
 	oneEdit("health: go on leading from a crowded host",
 		"health/judge.go", " || j.crowding.crowded()", "", catcher{"internal/core/raft/replica", "TestLeadershipLeavesACrowdedHost"}),
 	oneEdit("health: pass leadership round among capped guests",
-		"health/crowded.go", "!worse || slow.excuse()", "!worse",
+		"health/crowded.go", "!c.worse || capped", "!c.worse || capped && false",
 		catcher{"internal/core/raft/replica", "TestTimeThatIsWithheldFromWhoeverLeadsMovesLeadershipOnce"}),
 	oneEdit("health: judge a node without its peers",
 		"health/waits.go", "max(feltAtTimes, worseFactor*theirs.Longest)", "feltAtTimes",

@@ -21,13 +21,14 @@ const (
 // crowding decides whether a node's host makes it Slow.
 type crowding struct {
 	withheld   float64
+	worse      bool          // than a peer's host, in the last period
 	crowdedFor time.Duration // without a break
 	left       time.Duration // for which the verdict stands
 }
 
 func (c *crowding) crowded() bool { return c.left > 0 }
 
-func (c *crowding) review(elapsed time.Duration, s Situation, slow *slowness) {
+func (c *crowding) review(elapsed time.Duration, s Situation, burdened bool) {
 	c.withheld = s.Withheld
 	c.left = max(c.left-elapsed, 0)
 	evidence := s.Withheld
@@ -35,11 +36,12 @@ func (c *crowding) review(elapsed time.Duration, s Situation, slow *slowness) {
 		evidence /= lingering
 	}
 	// A peer that reports no waits says nothing of its host.
-	worse := evidence >= crowdedShare && slices.ContainsFunc(s.Peers, func(p Peer) bool {
+	c.worse = evidence >= crowdedShare && slices.ContainsFunc(s.Peers, func(p Peer) bool {
 		return p.Waits != (Waits{}) && evidence > crowdedFactor*p.Withheld
 	})
-	// A host that caps each guest withholds most from whichever leads.
-	if !worse || slow.excuse() {
+	// A host that caps each guest withholds most from whichever leads. A crowded follower shows that these do not.
+	capped := burdened && !slices.ContainsFunc(s.Peers, func(p Peer) bool { return p.Withheld >= crowdedShare })
+	if !c.worse || capped {
 		c.crowdedFor = 0
 		return
 	}

@@ -3,13 +3,15 @@
 // Each node has one Judge, which is told how long the node's work waits, and what the other nodes of its cell report of
 // theirs. Its Verdict is the only one: leadership, reads, placement and the status all follow it.
 //
-//	Hung  Its disk or a worker has stopped just now (hung.go). Leadership leaves at once.
+//	Hung  Its disk or a worker has stopped just now (hung.go), or its entries do not get committed and applied though
+//	      its peers stand ready (progress.go). Leadership leaves at once.
 //	Slow  It leads worse than a peer would (slow.go), or its machine's host is crowded (crowded.go). Leadership leaves.
 //	Sick  It delivers far later than every peer, or cannot be dialled (sick.go). Reads leave too, and it is given no
 //	      replica. If that lasts the status names it, and in the end its replicas are moved off.
 //
 // But for a crowded host, the judge does not ask what is wrong. It times four waits, which between them hold all that a request waits for
-// (waits.go). A starved disk, processor, memory or link lengthens at least one.
+// (waits.go). A starved disk, processor, memory or link lengthens at least one. Whatever else holds a node up
+// shows in the outcome (progress.go).
 //
 // # Invariants
 //

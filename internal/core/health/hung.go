@@ -21,6 +21,8 @@ type hang struct {
 	left      time.Duration // for which the node counts as Hung
 }
 
+func (h *hang) begin() { h.left = hangLasts }
+
 func (h *hang) synced(took time.Duration) {
 	if took < slowSync {
 		h.slowSyncs = 0
@@ -28,13 +30,13 @@ func (h *hang) synced(took time.Duration) {
 	}
 	h.slowSyncs++
 	if h.slowSyncs >= slowInARow {
-		h.left = hangLasts
+		h.begin()
 	}
 }
 
 func (h *hang) tick(s Sample) {
 	h.left = max(h.left-limits.RaftTick, 0)
 	if max(s.Syncing, s.Working) > HungAfter {
-		h.left = hangLasts
+		h.begin()
 	}
 }

@@ -33,6 +33,7 @@ type Sample struct {
 	HasLag bool
 	// Paths lead to the nodes that this one hears.
 	Paths []*Path
+	Owed  Owed
 }
 
 // Situation is where a node stands at the end of a period.
@@ -52,8 +53,8 @@ type Situation struct {
 // Peer is what another node has lately reported.
 type Peer struct {
 	Report
-	// CouldLead says that it is up, and neither Hung nor Slow.
-	CouldLead bool
+	// Able says that it is up, and not Hung. Slow is its verdict.
+	Able, Slow bool
 }
 
 // Report is what a node tells its peers, for them to compare themselves with.
@@ -79,8 +80,10 @@ type Judge struct {
 	waits      recentWaits
 	turnaround turnaround
 	hang       hang
+	progress   progress
 	slowness   slowness
 	crowding   crowding
+	burden     burden
 	sickness   sickness
 }
 
@@ -91,6 +94,9 @@ func (j *Judge) Synced(atDisk, whole time.Duration) {
 	j.waits.add(Disk, atDisk)
 }
 
+// Answered notes how long a follower took to answer this node, by the way that entries take.
+func (j *Judge) Answered(after time.Duration) { j.progress.answered(after) }
+
 // Tick must be called every limits.RaftTick. It asks for the situation once in a period.
 func (j *Judge) Tick(now machine.Instant, s Sample, situation func() Situation) {
 	if j.tickedAt == 0 {
@@ -98,6 +104,7 @@ func (j *Judge) Tick(now machine.Instant, s Sample, situation func() Situation) 
 		j.reviewedAt = j.tickedAt
 	}
 	j.hang.tick(s)
+	j.progress.sample(s.Owed)
 	j.waits.sample(now.Sub(j.tickedAt)-limits.RaftTick, s)
 	j.tickedAt = now
 	if elapsed := now.Sub(j.reviewedAt); elapsed > period-limits.RaftTick/2 {
@@ -117,12 +124,26 @@ func (j *Judge) review(elapsed time.Duration, s Situation) {
 	waits := j.waits.endPeriod()
 	findings := compare(waits, s.Peers, busy)
 	behind := j.turnaround.outpaced(s.Peers) || s.Leads && findings.anyWorse()
-	if j.slowness.review(elapsed, behind, s.Leads, j.turnaround.quiet()) {
+	excused := behind && j.burden.borne()
+	j.slowness.review(elapsed, behind && !excused, s.Leads, j.turnaround.quiet())
+	if excused && s.Leads {
 		findings = noFindings
 	} else if j.outworks(s.Peers) {
 		findings = compare(waits, s.Peers, true)
 	}
-	j.crowding.review(elapsed, s, &j.slowness)
+	j.crowding.review(elapsed, s, j.burden.borne())
+	j.burden.review(elapsed, behind || j.crowding.worse)
+
+	unapplied, uncommitted := j.progress.review(elapsed, waits, s.Peers)
+	if unapplied || uncommitted {
+		j.hang.begin()
+	}
+	if unapplied {
+		findings[Lag] = worse
+		if s.Leads {
+			j.slowness.beginRest()
+		}
+	}
 	j.sickness.review(elapsed, findings, s, j.slowness.resting())
 	j.turnaround.endPeriod()
 }
@@ -144,7 +165,7 @@ func (j *Judge) LeastSpare(own float64) float64 {
 }
 
 // TookOverFromSlow notes that a Slow peer has handed this node a group.
-func (j *Judge) TookOverFromSlow() { j.slowness.burdenedFor = probation }
+func (j *Judge) TookOverFromSlow() { j.burden = burden{left: longestBurden} }
 
 // Dialled notes that another node has reached this one at its own address.
 func (j *Judge) Dialled() { j.sickness.undialable = false }
@@ -157,8 +178,11 @@ func (j *Judge) NotDialled(knocks uint32) {
 // Verdict returns the node's health.
 func (j *Judge) Verdict() Verdict {
 	v := j.sickness.verdict()
+	if j.progress.distrusted() && !v.Lasting && !allSlow(j.peers) {
+		v = Verdict{Sick: true, Lasting: true, Cause: Network, SickFor: j.progress.distrustedFor}
+	}
 	v.Hung = j.hang.left > 0
-	v.Slow = v.Sick || j.slowness.slow() || j.crowding.crowded()
+	v.Slow = v.Sick || j.progress.distrusted() || j.slowness.slow() || j.crowding.crowded()
 	return v
 }
 

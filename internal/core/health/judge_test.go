@@ -1,6 +1,7 @@
 package health
 
 import (
+	"cmp"
 	"slices"
 	"testing"
 	"time"
@@ -19,6 +20,9 @@ type node struct {
 	// cores is how much of a processor it uses, and lag how far behind it is in applying.
 	cores float64
 	lag   time.Duration
+	owed  Owed
+	// answerTime is that of its quickest follower.
+	answerTime time.Duration
 }
 
 func beside(peerSync Wait) *node {
@@ -33,7 +37,8 @@ func (n *node) run(d time.Duration, sync Wait) Verdict {
 		n.ProcessorTime += time.Duration(n.cores * float64(limits.RaftTick))
 		n.Synced(sync.Shortest, sync.Shortest)
 		n.Synced(sync.Longest, sync.Longest)
-		n.Tick(n.now, Sample{Lag: n.lag, HasLag: true}, func() Situation { return n.Situation })
+		n.Answered(n.answerTime)
+		n.Tick(n.now, Sample{Lag: n.lag, HasLag: true, Owed: n.owed}, func() Situation { return n.Situation })
 	}
 	return n.Verdict()
 }
@@ -120,5 +125,50 @@ func TestEachRelapseMakesTheRestLonger(t *testing.T) {
 	want := []time.Duration{shortestRest, 4 * shortestRest, longestRest, longestRest, shortestRest}
 	if !slices.Equal(rests, want) {
 		t.Errorf("the rests lasted %v, want %v", rests, want)
+	}
+}
+
+func TestAnExcuseIsNeverRenewed(t *testing.T) {
+	n := beside(quickDisk)
+	n.Leads = true
+	n.TookOverFromSlow()
+	if v := n.run(longestBurden+slowTimeout+period, unevenDisk); !v.Slow {
+		t.Errorf("the verdict is %+v", v)
+	}
+}
+
+func TestASuccessorThatHasKeptUpHasNoExcuse(t *testing.T) {
+	n := beside(quickDisk)
+	n.Leads = true
+	n.TookOverFromSlow()
+	n.run(carriedAfter, quickDisk)
+	if v := n.run(slowTimeout+period, unevenDisk); !v.Slow {
+		t.Errorf("the verdict is %+v", v)
+	}
+}
+
+func TestWhoseCommitsAreOverdue(t *testing.T) {
+	for name, test := range map[string]struct {
+		owed       Owed
+		peer       Wait
+		peerIsSlow bool
+		answerTime time.Duration
+		want       Verdict
+	}{
+		"nothing explains them":       {owed: Owed{Committing: 200 * ms}, want: Verdict{Hung: true, Sick: true}},
+		"its peer's disk does":        {owed: Owed{Committing: 200 * ms}, peer: unevenDisk},
+		"a queue does":                {owed: Owed{Committing: time.Second}, answerTime: time.Second},
+		"their size does":             {owed: Owed{Committing: 200 * ms, Bytes: 1 << 20}},
+		"its peer led no better":      {owed: Owed{Committing: 200 * ms}, peerIsSlow: true},
+		"even so, it commits nothing": {owed: Owed{Committing: stalledAfter}, peerIsSlow: true, want: Verdict{Hung: true}},
+	} {
+		n := beside(cmp.Or(test.peer, quickDisk))
+		n.Leads = true
+		n.Peers[0].Slow = test.peerIsSlow
+		n.owed = test.owed
+		n.answerTime = test.answerTime
+		if got := n.run(sickAfter+period, quickDisk); got.Hung != test.want.Hung || got.Sick != test.want.Sick {
+			t.Errorf("%s: the verdict is %+v", name, got)
+		}
 	}
 }

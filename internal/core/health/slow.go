@@ -27,8 +27,6 @@ const (
 	longestRest  = 16 * shortestRest
 	// A handover delays nobody in a quiet cell, so there a rest passes this many times faster: the shortest in 2 s.
 	quietHaste = 120
-	// probation is how long a successor must have been quick before any slowness counts as its own.
-	probation = 15 * time.Second
 )
 
 // turnaround is how long a sync takes to come back to the loop.
@@ -57,7 +55,7 @@ func (t *turnaround) quiet() bool { return t.syncs < fewestSyncs && t.sum < quie
 func (t *turnaround) outpaced(peers []Peer) bool {
 	ours := t.quickest
 	return t.syncs >= fewestSyncs && ours > slowSyncTime && slices.ContainsFunc(peers, func(p Peer) bool {
-		return p.CouldLead && p.SyncTime > 0 && float64(ours) > slowFactor*float64(p.SyncTime)
+		return p.Able && !p.Slow && p.SyncTime > 0 && float64(ours) > slowFactor*float64(p.SyncTime)
 	})
 }
 
@@ -96,41 +94,24 @@ func (r *rest) extend(shortest, longest, relapseWithin time.Duration) {
 type slowness struct {
 	rest
 	slowFor time.Duration
-	// burdenedFor is how much longer slowness is put down to the groups that a slow peer has handed over.
-	burdenedFor time.Duration
 }
 
 func (s *slowness) slow() bool { return s.resting() || s.slowFor >= slowTimeout }
 
-// excuse is told that the node is behind its peers, and reports whether that came with groups that it was handed.
-//
-// On some machines every sync may be slowest on whichever node leads. If a hands its groups to b, then b soon finds c
-// much faster, and c would find the same of a. Slowness that came with the groups would go with them, so they stay.
-func (s *slowness) excuse() bool {
-	if s.burdenedFor <= 0 {
-		return false
-	}
-	s.burdenedFor = probation
-	return true
-}
+func (s *slowness) beginRest() { s.extend(shortestRest, longestRest, s.length) }
 
-// review takes in one period, and reports whether the node was behind its peers only for the groups that it was given.
-func (s *slowness) review(elapsed time.Duration, behind, leads, quiet bool) (excused bool) {
+// review takes in one period.
+func (s *slowness) review(elapsed time.Duration, behind, leads, quiet bool) {
 	s.left -= elapsed
-	s.burdenedFor -= elapsed
 	if s.resting() && quiet {
 		s.left -= min(s.left, quietHaste*elapsed)
 	}
-	switch {
-	case !behind:
+	if !behind {
 		s.slowFor = max(min(s.slowFor, slowTimeout)-goodWeight*elapsed, 0)
-	case s.excuse():
-		return leads
-	default:
-		s.slowFor += elapsed
-		if s.resting() || s.slow() && leads {
-			s.extend(shortestRest, longestRest, s.length)
-		}
+		return
 	}
-	return false
+	s.slowFor += elapsed
+	if s.resting() || s.slow() && leads {
+		s.beginRest()
+	}
 }

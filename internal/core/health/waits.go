@@ -30,7 +30,7 @@ func (c Cause) String() string {
 	case Loop:
 		return "gets far less time to run than the other nodes of its cell; check its processor and memory"
 	case Network:
-		return "has far longer round trips than the other nodes of its cell; check its network"
+		return "gets its messages through far later than the other nodes of its cell; check its network, with large packets too"
 	case Disk:
 		return "syncs far more slowly than the other nodes of its cell; check its disk"
 	case Lag:

@@ -40,6 +40,7 @@ type Machine struct {
 	throttled bool
 	held      []func()
 	hung      bool
+	workHangs bool
 	hanging   []func() // the work that waits for a hung disk
 
 	executing, working bool // an event of its own; one that is off the loop
@@ -134,7 +135,10 @@ func (m *Machine) Throttle(runs, period time.Duration) (end func()) {
 // HangDisk holds back all work that is given to Go from now on, until FreeDisk. The loop runs on.
 func (m *Machine) HangDisk() { m.hung = true }
 
-// FreeDisk lets that work begin.
+// HangWork is for the work that runs now, off the loop. It does not return until FreeDisk, while all other work goes on.
+func (m *Machine) HangWork() { m.workHangs = m.working }
+
+// FreeDisk lets the work that hangs go on.
 func (m *Machine) FreeDisk() {
 	hanging := m.hanging
 	m.hung, m.hanging = false, nil
@@ -290,7 +294,12 @@ func (m *Machine) GiveWay() {}
 
 func (m *Machine) offLoop(before time.Duration, work func(), after time.Duration, done func()) {
 	m.schedule(m.world.Between(0, before), func() {
+		m.workHangs = false
 		m.Aside(work)
+		if m.workHangs {
+			m.hanging = append(m.hanging, func() { m.Soon(done) })
+			return
+		}
 		m.schedule(m.world.Between(0, after), done)
 	})
 }

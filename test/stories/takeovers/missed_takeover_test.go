@@ -23,6 +23,10 @@ func TestATakeoverThatAShardHasYetToCommitIsNotForgotten(t *testing.T) {
 	holds := func(p machine.Peer) bool {
 		return slices.ContainsFunc(holders, func(n *Node) bool { return n.Peer == p })
 	}
+	// With both followers up, the leader would give way to one, which would discard the takeover.
+	leader, _ := c.LeaderOf(West, tenant)
+	stopped := Without(holders, []*Node{leader})[0]
+	stopped.Machine.Pause()
 	directory := c.Leader(West, replica.DirectoryGroup).Peer
 	var carriesTakeover, proposed bool
 	c.Sent = func(from machine.Sender, _ machine.Peer, topic machine.Topic, body []byte) {
@@ -41,6 +45,7 @@ func TestATakeoverThatAShardHasYetToCommitIsNotForgotten(t *testing.T) {
 	c.Run(3 * time.Second)
 	c.Must(West, Put(tenant, "a", "1", ""))
 	c.Expect(pb.Code_CODE_FENCED, East, Put(tenant, "a", "2", ""))
+	stopped.Machine.Resume()
 	c.Reunite()
 }
 

@@ -76,6 +76,7 @@ type applier struct {
 	jobBytes    int             // see SetJobBytes
 	notice      Need            // of the next entry, if that was committed after its notice
 	running     *applyJob       // which only its worker may look at
+	owed        owedEntry
 }
 
 // startApplying starts a job for each group that has entries to apply, and may.

@@ -1,13 +1,8 @@
 package replica
 
-import "tidewell.dev/homeport/internal/core/health"
-
 // A state machine and its keys have one writer at a time: a job that applies entries, a checkpoint that settles them,
 // or whatever replaces or erases them. The loop never waits for that writer. What needs the state machine next joins a
 // queue, and Raft goes on meanwhile.
-
-// stuckFor is how long a leader's state machine may be busy with one job before the leader gives way.
-const stuckFor = 3 * ticks(health.HungAfter/tick)
 
 func (g *Group) busy() bool { return g.busySince != 0 }
 
@@ -43,15 +38,5 @@ func (g *Group) release() {
 	if len(g.applier.committed) > 0 {
 		g.applier.applySoon()
 		g.host.turnSoon()
-	}
-}
-
-// watchWorkers runs once a tick. A read that hangs stops neither the loop nor its heartbeats, so the peers would
-// never notice it. Nor can the leader hand over in the usual way, which begins by applying all that it has proposed.
-func (h *Host) watchWorkers() {
-	for _, g := range h.rota.Stirred() {
-		if g.busy() && g.lead != nil && g.node != nil && h.now-g.busySince > stuckFor && g.elector.replaceable() {
-			g.replicator.stepDown("it cannot apply its entries")
-		}
 	}
 }

@@ -87,3 +87,17 @@ func TestTimeThatIsWithheldFromWhoeverLeadsMovesLeadershipOnce(t *testing.T) {
 		t.Errorf("%d groups were handed over %d times", crowdedGroups, elections)
 	}
 }
+
+func TestASuccessorWhoseHostBecomesCrowdedGivesWayToo(t *testing.T) {
+	c := onHosts(t, map[string]float64{"a": 0.4})
+	if elections := c.keepBusy(5 * time.Second); elections != crowdedGroups {
+		t.Fatalf("there were %d elections", elections)
+	}
+	c.node("b").m.Stolen = 0.44
+	c.keepBusy(10 * time.Second)
+	for id := range GroupID(crowdedGroups) {
+		if leader := c.leader(id).node.name; leader != "c" {
+			t.Errorf("%s leads group %d", leader, id)
+		}
+	}
+}

@@ -31,7 +31,7 @@
 // tick, only while it has something left to do (lead.go); on a node with many, an idle one rests (rest.go).
 // One policy says which replica
 // should lead (package succession): the one with the smallest handicap, and among equals the first of the placement.
-// Whether the node itself is fit to lead is for package health to say (health.go).
+// Whether the node itself is fit to lead is for package health to say (health.go, owed.go).
 // A roll call (rollcall.go) tells a leader when it last certainly led. Heartbeats also prove to each replica
 // that it is current, and a node is ready only while all its replicas are (current.go).
 //

@@ -23,11 +23,13 @@ type elector struct {
 	*Group
 
 	campaignAt ticks
-	campaigns  int    // terms gone by without a leader
-	invitedTo  uint64 // the term that a leader last handed over to it
-	fitness    fitness
-	returns    int // of leadership to the first of the placement. See succession.Backoff.
-	returnedAt ticks
+	// abstainUntil is when a replica that stepped down for lack of progress may campaign again.
+	abstainUntil ticks
+	campaigns    int    // terms gone by without a leader
+	invitedTo    uint64 // the term that a leader last handed over to it
+	fitness      fitness
+	returns      int // of leadership to the first of the placement. See succession.Backoff.
+	returnedAt   ticks
 }
 
 // changeRole follows Raft after its term, its role or its leader has changed.
@@ -101,6 +103,9 @@ func (el *elector) outrank(candidate position) {
 func (el *elector) maybeCampaign() {
 	h := el.host
 	if el.node == nil || el.leader != nil || h.now < el.campaignAt || el.log.last().before(el.verifier.bestLog) {
+		return
+	}
+	if h.now < el.abstainUntil {
 		return
 	}
 	// Its own vote may still be on its way to the disk.

@@ -4,6 +4,9 @@ import (
 	"testing"
 	"time"
 
+	"go.etcd.io/raft/v3/raftpb"
+
+	"tidewell.dev/homeport/internal/codec"
 	"tidewell.dev/homeport/internal/machine"
 	"tidewell.dev/homeport/internal/machine/sim"
 )
@@ -76,9 +79,22 @@ func TestAFaultThatKeepsComingBackMovesLeadershipLessAndLess(t *testing.T) {
 	c.settle()
 }
 
+// invites reports whether a batch of Raft messages tells a successor to campaign.
+func invites(batch []byte) bool {
+	d := codec.Decoder{Rest: batch}
+	for d.Fixed(); len(d.Rest) > 0 && !d.Bad; {
+		if decodeEnvelope(&d, &raftpb.Message{}).message.GetType() == raftpb.MsgTimeoutNow {
+			return true
+		}
+	}
+	return false
+}
+
 func TestAHandOverThatKeepsFailingIsTriedLessAndLess(t *testing.T) {
 	c := running(t, 3, 1)
-	c.drop(func(_ string, topic machine.Topic, _ []byte) bool { return topic == machine.TopicRaft })
+	c.drop(func(_ string, topic machine.Topic, body []byte) bool {
+		return topic == machine.TopicRaft && invites(body)
+	})
 	c.node("a").linkFaults = 1
 	var refusing time.Duration
 	for range 1200 {

@@ -42,7 +42,9 @@ func (h *Host) watchHealth() {
 	}
 	// One that rests has no lag, as far as it knows.
 	sample := health.Sample{Syncing: h.since(h.syncer.busySince), HasLag: len(groups) < len(h.sorted)}
+	sample.Owed.Bytes = h.inFlight
 	for _, g := range groups {
+		g.addOwed(&sample.Owed)
 		if g.busy() && g.node != nil {
 			sample.Working = max(sample.Working, h.since(g.busySince))
 		}
@@ -61,6 +63,11 @@ func (h *Host) watchHealth() {
 	}
 	h.judge.Tick(now, sample, h.situation)
 	h.followVerdict()
+	if h.verdict.Hung {
+		for _, g := range h.sorted {
+			g.elector.stepDownIfStuck()
+		}
+	}
 }
 
 // since returns how long the loop has lived since a tick, or zero for none.
@@ -76,7 +83,7 @@ func (h *Host) followVerdict() {
 	was, is := h.verdict, h.Health()
 	h.verdict = is
 	if is.Hung && !was.Hung {
-		h.m.Log().Warn("the disk is stalling; handing over what this node leads")
+		h.m.Log().Warn("this node makes no progress; handing over what this node leads")
 		for _, g := range h.sorted {
 			g.wake()
 		}
@@ -140,7 +147,7 @@ func (h *Host) situation() health.Situation {
 			}
 			met = append(met, p)
 			c := g.elector.candidateOn(p)
-			s.Peers = append(s.Peers, health.Peer{Report: p.report, CouldLead: p.Up() && !c.Unable && !c.Slow})
+			s.Peers = append(s.Peers, health.Peer{Report: p.report, Able: p.Up() && !c.Unable, Slow: c.Slow})
 		}
 	}
 	return s

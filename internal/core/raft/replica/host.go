@@ -363,7 +363,6 @@ func (h *Host) tick() {
 
 	groups := h.groupsForTick()
 	h.watchHealth()
-	h.watchWorkers()
 	h.watchScans()
 	h.newlyUnfiled.run()
 	h.saveLargest()

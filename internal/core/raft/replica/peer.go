@@ -26,6 +26,8 @@ type peer struct {
 	metMajorityAt machine.Instant
 
 	roll *roll // its latest answer to a roll call, or nil
+	// askedAt is when the first roll call since that answer was made.
+	askedAt machine.Instant
 	// rollAnswer is this node's answer to the peer's roll calls, or nil if that must be worked out again.
 	rollAnswer *replicapb.RollAnswer
 	path       health.Path

@@ -42,10 +42,14 @@ func (h *Host) CallRoll() {
 
 func (p *peer) callRoll() {
 	h, asked := p.host, p.host.m.Now()
+	if !p.OwesAnswer() {
+		p.askedAt = asked
+	}
 	p.Ask()
 	h.rollCalls.Ask(p.Address(), &replicapb.RollCall{}, asked.Add(time.Duration(peers.CloggedAfter)*tick), func(a *replicapb.RollAnswer) {
 		if a != nil && !h.closed {
 			p.Answered()
+			h.judge.Answered(h.m.Now().Sub(asked))
 			p.answeredRoll(a, asked)
 		}
 	})

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"slices"
+	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -43,6 +44,23 @@ func (w *stopwatch) noteSynced(through uint64, now machine.Instant) {
 			w.entries[i].synced = now
 		}
 	}
+}
+
+// uncommittedFor returns the age of the oldest entry that is not committed, or zero.
+func (w *stopwatch) uncommittedFor(now machine.Instant) time.Duration {
+	return ageOfFirst(w.entries[w.committed:], now)
+}
+
+// unansweredFor returns the age of the oldest entry that is not applied, or zero.
+func (w *stopwatch) unansweredFor(now machine.Instant) time.Duration {
+	return ageOfFirst(w.entries, now)
+}
+
+func ageOfFirst(entries []timedEntry, now machine.Instant) time.Duration {
+	if len(entries) == 0 {
+		return 0
+	}
+	return now.Sub(entries[0].appended)
 }
 
 // answered forgets the entries of the job.

@@ -1,0 +1,104 @@
+package health
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"tidewell.dev/homeport/internal/alarm"
+	"tidewell.dev/homeport/internal/core"
+	"tidewell.dev/homeport/internal/machine"
+	pb "tidewell.dev/homeport/proto/homeportv1"
+	. "tidewell.dev/homeport/test/stories"
+)
+
+// obstacles each keep some nodes' entries from getting through, while their heartbeats and their logs' syncs go on.
+var obstacles = map[string]func(c *Cluster, afflicted func(machine.Peer) bool){
+	"large packets are lost": func(c *Cluster, afflicted func(machine.Peer) bool) {
+		large := false
+		c.Sent = func(_ machine.Sender, _ machine.Peer, _ machine.Topic, body []byte) { large = len(body) > 1500 }
+		c.Blocked = func(from, _ machine.Peer) bool { return large && afflicted(from) }
+	},
+	"a quarter of the packets are sent twice": losePackets,
+	"a checkpoint hangs": func(c *Cluster, afflicted func(machine.Peer) bool) {
+		for _, n := range c.Nodes[East] {
+			if afflicted(n.Peer) {
+				hangWrites(c, n, ".seg")
+			}
+		}
+	},
+}
+
+// hangWrites restarts a leader on a disk whose writes to some files never return, once it leads again.
+func hangWrites(c *Cluster, n *Node, suffix string) {
+	hangs := false
+	n.Fault = func(op errorfs.Op) error {
+		if hangs && op.Kind.ReadOrWrite() == errorfs.OpIsWrite && strings.HasSuffix(op.Path, suffix) {
+			n.Machine.HangWork()
+		}
+		return nil
+	}
+	c.RestartNode(East, n)
+	c.Eventually("it leads again", func() bool { return len(n.Core.Vitals().Led) == c.Config.Shards })
+	hangs = true
+}
+
+// losePackets delays a message as long as TCP takes to send it again, and with it all that follow on its connection.
+func losePackets(c *Cluster, afflicted func(machine.Peer) bool) {
+	usual := c.Delay
+	c.Delay = func(from, to machine.Peer) time.Duration {
+		if from != to && afflicted(from) && c.Rand.IntN(4) == 0 {
+			return usual(from, to) + 200*time.Millisecond
+		}
+		return usual(from, to)
+	}
+}
+
+// writeLarge writes 20 documents a second at a node, and counts those that were acknowledged meanwhile.
+func writeLarge(c *Cluster, at *Node, d time.Duration) (acknowledged int) {
+	for end := c.Now() + d; c.Now() < end; c.Run(50 * time.Millisecond) {
+		write := Put("acme", fmt.Sprint(c.Now()), Noise(int(c.Now()), 16<<10), "")
+		at.Core.Submit("test", []*pb.Request{write}, func(r *pb.Response) {
+			if r.GetError() == nil {
+				acknowledged++
+			}
+		})
+	}
+	return acknowledged
+}
+
+func TestALeaderThatMakesNoProgressIsReplacedWithinTenSecondsAndNamed(t *testing.T) {
+	for name, obstruct := range obstacles {
+		for level, begin := range map[string]func(*core.Config){"": func(*core.Config) {}, ", before the upgrade": AtPreviousLevel} {
+			t.Run(name+level, func(t *testing.T) {
+				c := NewCluster(t, begin)
+				sick, follower, _ := c.WithAFollower()
+				obstruct(c, func(p machine.Peer) bool { return p == sick.Peer })
+				writeLarge(c, follower, 10*time.Second)
+				Equal(c, "that it leads", leads(sick), false)
+				Equal(c, "the sick node", named(c, alarm.NodeSick), sick.Name)
+
+				terms := c.RaftTerms()
+				if acknowledged := writeLarge(c, follower, 15*time.Second); acknowledged < 300 {
+					t.Errorf("%d of 300 writes were acknowledged", acknowledged)
+				}
+				Equal(c, "the sum of the terms", c.RaftTerms(), terms)
+				Equal(c, "the sick node, later", named(c, alarm.NodeSick), sick.Name)
+			})
+		}
+	}
+}
+
+func TestANetworkThatLosesEveryNodesPacketsLetsLeadershipRest(t *testing.T) {
+	c := NewCluster(t, WithOneLog)
+	c.WithAFollower()
+	losePackets(c, func(p machine.Peer) bool { return p.Site == machine.East })
+	shop(c, 30*time.Second, asAClient(c))
+	terms := c.RaftTerms()
+	shop(c, 30*time.Second, asAClient(c))
+	Equal(c, "the sum of the terms", c.RaftTerms(), terms)
+	Equal(c, "the sick nodes", named(c, alarm.NodeSick), "")
+}
