@@ -82,6 +82,7 @@ type call struct {
 	done      func(Result)
 	encoded   []byte
 	poll      *pb.Request // the request, if it waits for a log's next entry
+	keyless   *pb.Request // see retryWithoutKey
 	token     string
 	labels    labels
 	tenant    string
@@ -164,6 +165,7 @@ func (c *Client) Send(spec Call) {
 	if request.GetReadLog().GetWaitMs() > 0 || request.GetChanges().GetWaitMs() > 0 {
 		k.poll = request.CloneVT()
 	}
+	k.keyless = withoutIndexKey(request)
 	k.needsLink = request.GetCommit().MayAwaitOtherRegion() || request.GetCreateTenant() != nil ||
 		request.GetSetQuota() != nil || request.Traits().Has(pb.Defining)
 	if c.config.Gateway {
@@ -231,6 +233,10 @@ func keyOf(r *pb.Request) **string {
 		return &r.GetSetQuota().IdempotencyKey
 	case r.GetDeleteTenant() != nil:
 		return &r.GetDeleteTenant().IdempotencyKey
+	case r.GetPutIndex() != nil:
+		return &r.GetPutIndex().IdempotencyKey
+	case r.GetDeleteIndex() != nil:
+		return &r.GetDeleteIndex().IdempotencyKey
 	}
 	return nil
 }
@@ -364,6 +370,8 @@ func (k *call) answered(response *pb.Response) {
 		})
 	case refusal.Code.Passing() || k.mayAppeal(refusal):
 		k.refused(refusal)
+	case k.mayRetryWithoutKey(refusal):
+		k.retryWithoutKey()
 	default:
 		result := k.failure(refusal)
 		result.Unconfirmed, result.AnsweredBy = response.Unconfirmed, response.AnsweredBy

@@ -4,17 +4,48 @@ import (
 	"context"
 	"encoding/json"
 	"iter"
+	"strings"
 	"time"
 
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
 // PutIndex defines an index, and returns while it may still be building. It is safe to repeat, and fails with
-// [ErrConflict] if the tenant has another of that name. [Client.Tenant] shows a tenant's indexes.
-func (c *Client) PutIndex(ctx context.Context, tenant, name string, definition *pb.IndexDefinition) (*pb.PutIndexResponse, error) {
-	request := &pb.PutIndexRequest{Tenant: tenant, Name: name, Definition: definition}
+// [ErrConflict] if the tenant has another of that name. [Client.Tenant] shows a tenant's indexes. Its one option is
+// [IdempotencyKey].
+func (c *Client) PutIndex(
+	ctx context.Context, tenant, name string, definition *pb.IndexDefinition, options ...WriteOption,
+) (*pb.PutIndexResponse, error) {
+	key, err := onlyKey(options)
+	if err != nil {
+		return nil, err
+	}
+	request := &pb.PutIndexRequest{Tenant: tenant, Name: name, Definition: definition, IdempotencyKey: pb.NilIfEmpty(key)}
 	response, err := c.Do(ctx, &pb.Request{Body: &pb.Request_PutIndex{PutIndex: request}})
 	return response.GetPutIndex(), err
+}
+
+// withoutIndexKey returns a request that defines or drops an index as release 0.4.0 takes it, or nil for any other.
+func withoutIndexKey(request *pb.Request) *pb.Request {
+	if !request.Traits().Has(pb.Defining) || *keyOf(request) == nil {
+		return nil
+	}
+	request = request.CloneVT()
+	*keyOf(request) = nil
+	return request
+}
+
+// mayRetryWithoutKey reports whether a node of release 0.4.0 has refused such a key. No node goes by the key until that
+// one has been upgraded.
+func (k *call) mayRetryWithoutKey(refusal *pb.Error) bool {
+	const unknownField = "the request has a field that this node does not know"
+	return k.keyless != nil && refusal.Code == pb.Code_CODE_INVALID && strings.HasPrefix(refusal.Detail, unknownField)
+}
+
+func (k *call) retryWithoutKey() {
+	_ = k.encode(k.keyless) // It has been encoded before, with its key.
+	k.keyless = nil
+	k.dispatchAfter(shortestPause)
 }
 
 // AwaitIndex returns once an index is ready in the region that answers the client's reads. It fails with [ErrConflict] if
@@ -40,10 +71,14 @@ func (c *Client) AwaitIndex(ctx context.Context, tenant, name string) (*pb.Index
 	}
 }
 
-// DeleteIndex removes an index, whether or not it exists.
-func (c *Client) DeleteIndex(ctx context.Context, tenant, name string) error {
-	request := &pb.DeleteIndexRequest{Tenant: tenant, Name: name}
-	_, err := c.Do(ctx, &pb.Request{Body: &pb.Request_DeleteIndex{DeleteIndex: request}})
+// DeleteIndex removes an index, whether or not it exists. Its one option is [IdempotencyKey].
+func (c *Client) DeleteIndex(ctx context.Context, tenant, name string, options ...WriteOption) error {
+	key, err := onlyKey(options)
+	if err != nil {
+		return err
+	}
+	request := &pb.DeleteIndexRequest{Tenant: tenant, Name: name, IdempotencyKey: pb.NilIfEmpty(key)}
+	_, err = c.Do(ctx, &pb.Request{Body: &pb.Request_DeleteIndex{DeleteIndex: request}})
 	return err
 }
 

@@ -98,5 +98,11 @@ func Tag(d *pb.IndexDefinition) string {
 	return fmt.Sprintf(TagStart+"%08x", uint32(xxh3.HashString(fmt.Sprint(d.Unique, d.Prefix, "\x00", strings.Join(d.Fields, "\x00")))))
 }
 
+// TagOf returns the tag that a cursor's key begins with.
+func TagOf(key string) string {
+	const tagBytes = len(TagStart) + 8
+	return key[:min(len(key), tagBytes)]
+}
+
 // TagStart begins every tag, and no record's key. So neither a plain list nor an index takes the other's cursor.
 const TagStart = "\x01"

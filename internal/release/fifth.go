@@ -15,3 +15,11 @@ const AbandonsOlderHalf = fifth
 
 // UndoneByRestore has a restore name the writes that it undoes, and refuses their repeats.
 const UndoneByRestore = fifth
+// IndexRequests defines and drops indexes as writes are made: once for each key, and in one entry for each request.
+const IndexRequests = fifth
+
+// SafeBuilds calls an index ready only once no automatic failover can undo its build.
+const SafeBuilds = fifth
+
+// IndexTurns has tenants' builds take turns, and lets a dropped index's rows go while builds wait for room.
+const IndexTurns = fifth

@@ -6,6 +6,6 @@
 
 **Fix.** Failover terms order them. An index has the term in which it was last asked for, and a lone survivor renews that on a repeat. It also notes the term of each drop, even of an index that it lacks. A stranded change is made unless one of those is later.
 
-**Left.** A loser's drop of an index that it had never heard of leaves no entry, so the winner keeps that index.
+**Left.** A loser's drop of an index that it had never heard of leaves no entry, so the winner keeps that index. [2306](2306-rival-takeovers-lost-an-index.md) ended that.
 
 **Test.** `TestAfterRivalTakeoversTheLastWordOnEachIndexStands`.

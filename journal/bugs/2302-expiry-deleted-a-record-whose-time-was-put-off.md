@@ -14,5 +14,6 @@ A leader reads the open items of each tenant that has something due, once, and a
 **Tests.** `test/stories/indexes/settled_test.go`. The simulator's `checkSpared` fails a run in which an open item names an expired record.
 `TestAStrandedExpiryIsUndoneAndNotFiled` had demanded that the survivor deletes such a record, and now demands that it stays.
 `TestAfterRivalTakeoversABranchThatBeginsWithAnExpiryHidesNoConflict` proposes the survivor's expiries itself, as a leader of 0.4.0 would. The simulator's minute no longer applies to a record that an open item names.
+The script that showed the third form waits for the survivor to expire a record in the outage, which it no longer does. It holds without that wait.
 
 **Found by** a model, testing on real processes.

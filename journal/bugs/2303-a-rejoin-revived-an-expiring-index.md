@@ -5,6 +5,7 @@
 **Cause.** East made each stranded definition again as its batch arrived, though a later batch dropped it. Expiry did not wait for the rejoin's end.
 
 **Fix.** Expiry waits until the ledger is complete ([2302](2302-expiry-deleted-a-record-whose-time-was-put-off.md)), at any feature level.
+From level 5, no stranded definition takes effect before then either ([2306](2306-rival-takeovers-lost-an-index.md)).
 
 **Cost.** As for 2302.
 

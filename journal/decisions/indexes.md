@@ -89,5 +89,5 @@ To shorten it further, have the leader work a step's rows out in a reader, so th
 - A query and a build fetch their records from the disk together, as lists do. No cold index has been timed.
 - A write over a lost record holds its shard for as long as the scan of the tenant's indexes takes.
 - An entry with rows that all three replicas lose cannot be rebuilt from its command, as a plain one may be. It takes the way of any other lost entry.
-- After rival takeovers, a tenant that the loser created alone is replayed without its indexes.
+- [Requests got keys, and came to outlast rival takeovers,](index-requests.md) later.
 - A definition that only lost disks had is not recovered from them. That takes a survivor that defined it alone, or the loss of both regions.

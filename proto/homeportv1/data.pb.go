@@ -967,12 +967,14 @@ func (x *Indexes) GetNext() string {
 // PutIndexRequest defines an index, which is then built while writes go on. A repeat changes nothing. Like a deletion, it is
 // answered once no automatic failover can undo it.
 type PutIndexRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Tenant        string                 `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
-	Name          string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
-	Definition    *IndexDefinition       `protobuf:"bytes,3,opt,name=definition,proto3" json:"definition,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Tenant     string                 `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	Name       string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	Definition *IndexDefinition       `protobuf:"bytes,3,opt,name=definition,proto3" json:"definition,omitempty"`
+	// For an hour, a repeat with this key changes nothing, even if the index has been deleted since.
+	IdempotencyKey *string `protobuf:"bytes,4,opt,name=idempotency_key,json=idempotencyKey,proto3,oneof" json:"idempotency_key,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *PutIndexRequest) Reset() {
@@ -1024,6 +1026,13 @@ func (x *PutIndexRequest) GetDefinition() *IndexDefinition {
 		return x.Definition
 	}
 	return nil
+}
+
+func (x *PutIndexRequest) GetIdempotencyKey() string {
+	if x != nil && x.IdempotencyKey != nil {
+		return *x.IdempotencyKey
+	}
+	return ""
 }
 
 type PutIndexResponse struct {
@@ -1080,11 +1089,13 @@ func (x *PutIndexResponse) GetCreated() bool {
 
 // DeleteIndexRequest succeeds whether or not the index exists.
 type DeleteIndexRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Tenant        string                 `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
-	Name          string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Tenant string                 `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	Name   string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	// For an hour, a repeat with this key changes nothing, even if the name has been defined again since.
+	IdempotencyKey *string `protobuf:"bytes,3,opt,name=idempotency_key,json=idempotencyKey,proto3,oneof" json:"idempotency_key,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *DeleteIndexRequest) Reset() {
@@ -1127,6 +1138,13 @@ func (x *DeleteIndexRequest) GetTenant() string {
 func (x *DeleteIndexRequest) GetName() string {
 	if x != nil {
 		return x.Name
+	}
+	return ""
+}
+
+func (x *DeleteIndexRequest) GetIdempotencyKey() string {
+	if x != nil && x.IdempotencyKey != nil {
+		return *x.IdempotencyKey
 	}
 	return ""
 }
@@ -1228,7 +1246,7 @@ type CreateTenantRequest struct {
 	UnlessDeleted bool `protobuf:"varint,95,opt,name=unless_deleted,json=unlessDeleted,proto3" json:"unless_deleted,omitempty"`
 	// For a restore: it is refused with CODE_CONFLICT while a region that was taken over has yet to say what it deleted.
 	UnlessRegionAway bool `protobuf:"varint,96,opt,name=unless_region_away,json=unlessRegionAway,proto3" json:"unless_region_away,omitempty"`
-	// Each is then defined as by PutIndex, whether or not the tenant is new. If one is refused, the tenant still exists.
+	// Each is then defined as by PutIndex, whether or not the tenant is new. If one is refused, none is defined.
 	Indexes       []*NamedIndex `protobuf:"bytes,40,rep,name=indexes,proto3" json:"indexes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -3484,19 +3502,23 @@ const file_homeportv1_data_proto_rawDesc = "" +
 	"\x04keys\x18\a \x03(\tR\x04keys\"G\n" +
 	"\aIndexes\x12(\n" +
 	"\x05items\x18\x01 \x03(\v2\x12.homeport.v1.IndexR\x05items\x12\x12\n" +
-	"\x04next\x18\x02 \x01(\tR\x04next\"{\n" +
+	"\x04next\x18\x02 \x01(\tR\x04next\"\xbd\x01\n" +
 	"\x0fPutIndexRequest\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12<\n" +
 	"\n" +
 	"definition\x18\x03 \x01(\v2\x1c.homeport.v1.IndexDefinitionR\n" +
-	"definition\"V\n" +
+	"definition\x12,\n" +
+	"\x0fidempotency_key\x18\x04 \x01(\tH\x00R\x0eidempotencyKey\x88\x01\x01B\x12\n" +
+	"\x10_idempotency_key\"V\n" +
 	"\x10PutIndexResponse\x12(\n" +
 	"\x05index\x18\x01 \x01(\v2\x12.homeport.v1.IndexR\x05index\x12\x18\n" +
-	"\acreated\x18\x02 \x01(\bR\acreated\"@\n" +
+	"\acreated\x18\x02 \x01(\bR\acreated\"\x82\x01\n" +
 	"\x12DeleteIndexRequest\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x12\n" +
-	"\x04name\x18\x02 \x01(\tR\x04name\"\x9a\x01\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\x12,\n" +
+	"\x0fidempotency_key\x18\x03 \x01(\tH\x00R\x0eidempotencyKey\x88\x01\x01B\x12\n" +
+	"\x10_idempotency_key\"\x9a\x01\n" +
 	"\vEpochChange\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12)\n" +
 	"\x05owner\x18\x02 \x01(\x0e2\x13.homeport.v1.RegionR\x05owner\x12\x1b\n" +
@@ -3831,6 +3853,8 @@ func file_homeportv1_data_proto_init() {
 	}
 	file_homeportv1_data_proto_msgTypes[2].OneofWrappers = []any{}
 	file_homeportv1_data_proto_msgTypes[3].OneofWrappers = []any{}
+	file_homeportv1_data_proto_msgTypes[8].OneofWrappers = []any{}
+	file_homeportv1_data_proto_msgTypes[10].OneofWrappers = []any{}
 	file_homeportv1_data_proto_msgTypes[12].OneofWrappers = []any{}
 	file_homeportv1_data_proto_msgTypes[14].OneofWrappers = []any{}
 	file_homeportv1_data_proto_msgTypes[15].OneofWrappers = []any{}

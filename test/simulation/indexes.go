@@ -3,7 +3,6 @@ package simulation
 import (
 	"fmt"
 	"slices"
-	"time"
 
 	"tidewell.dev/homeport/internal/limits"
 	pb "tidewell.dev/homeport/proto/homeportv1"
@@ -58,46 +57,34 @@ func (r *run) lostDisksOrHadFalseWord() bool {
 	return slices.ContainsFunc(r.history.Faults, lossy)
 }
 
+// checkDefinitionsKept demands that each acknowledged definition or drop holds, unless the opposite may have come later.
 func (r *run) checkDefinitionsKept(t *pb.Tenant) {
 	if r.lostDisksOrHadFalseWord() {
 		return
 	}
 	for _, call := range r.history.Calls {
-		put := call.Request.GetPutIndex()
-		if put.GetTenant() != t.Name || !call.OK() || t.Index(put.Name) != nil {
+		name, defines := indexAskedOf(t, call)
+		if name == "" || !call.OK() || defines == (t.Index(name) != nil) {
 			continue
 		}
-		mayDrop := func(drop *history.Call) bool {
-			d := drop.Request.GetDeleteIndex()
-			return d.GetTenant() == t.Name && d.Name == put.Name && !drop.NotApplied() && (!drop.OK() || drop.End >= call.Start)
+		mayReverse := func(other *history.Call) bool {
+			otherName, otherDefines := indexAskedOf(t, other)
+			mayBeLater := !other.NotApplied() && (!other.OK() || other.End >= call.Start)
+			return otherName == name && otherDefines != defines && mayBeLater
 		}
-		if !slices.ContainsFunc(r.history.Calls, mayDrop) && !r.wasCreatedAgainAfterRivals(t, call) {
-			r.failf("an index that was acknowledged is gone: %v", call)
+		if !slices.ContainsFunc(r.history.Calls, mayReverse) {
+			r.failf("an acknowledged request about an index has been undone: %v", call)
 		}
 	}
 }
 
-// wasCreatedAgainAfterRivals reports whether rival takeovers stranded a tenant's creation, which may have been replayed
-// after a definition was sent. That makes the tenant without its indexes.
-func (r *run) wasCreatedAgainAfterRivals(t *pb.Tenant, definition *history.Call) bool {
-	unsettled := func(f *history.Fault) bool {
-		return f.Kind == history.Rivals && (f.End == 0 || f.End >= definition.Start)
+// indexAskedOf returns the name of the tenant's index that a call defines or drops, or "".
+func indexAskedOf(t *pb.Tenant, call *history.Call) (name string, defines bool) {
+	if call.Request.Tenant() != t.Name {
+		return "", false
 	}
-	if !slices.ContainsFunc(r.history.Faults, unsettled) {
-		return false
+	if put := call.Request.GetPutIndex(); put != nil {
+		return put.Name, true
 	}
-	list := &pb.ListStrandedRequest{Tenant: &t.Name, Kind: pb.KindCreation, State: pb.StrandedState_STRANDED_STATE_REPLAYED}
-	call := r.clients.ask(pb.East, &pb.Request{Body: &pb.Request_ListStranded{ListStranded: list}})
-	return slices.ContainsFunc(call.Response.GetListStranded().GetItems(), func(creation *pb.StrandedWrite) bool {
-		return !r.shownReplayedBefore(creation, definition.Start)
-	})
-}
-
-func (r *run) shownReplayedBefore(item *pb.StrandedWrite, at time.Duration) bool {
-	replayed := func(shown *pb.StrandedWrite) bool {
-		return shown.GetId() == item.Id && shown.State == pb.StrandedState_STRANDED_STATE_REPLAYED
-	}
-	return slices.ContainsFunc(r.history.Calls, func(call *history.Call) bool {
-		return call.End < at && (replayed(call.Response.GetResolved()) || slices.ContainsFunc(call.Response.GetListStranded().GetItems(), replayed))
-	})
+	return call.Request.GetDeleteIndex().GetName(), false
 }

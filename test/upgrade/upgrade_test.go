@@ -131,8 +131,11 @@ func TestAClusterIsUpgradedUnderLoadAndCanGoBackUntilThatIsFinished(t *testing.T
 	c.expect(oldLevel, old)
 	expectNoAlarm := c.watchForAlarms()
 
-	t.Log("the new commands manage the old release's credentials")
-	for _, command := range []string{"credential create storefront --role application", "credential list"} {
+	t.Log("the new commands manage the old release's credentials and indexes")
+	for _, command := range []string{
+		"credential create storefront --role application", "credential list",
+		"index create spare by-buyer --field /buyer", "index delete spare by-buyer",
+	} {
 		arguments := append(strings.Fields(command), "--cluster", c.LayoutPath())
 		output, err := exec.Command(current.path, arguments...).CombinedOutput()
 		if err != nil || command == "credential list" && !strings.Contains(string(output), "storefront") {

@@ -30,14 +30,14 @@ func BenchmarkIndexBuild(b *testing.B) {
 	}
 	var steps []time.Duration
 	for b.Loop() {
-		east.do(east.SetIndex("acme", "x", &pb.IndexDefinition{Fields: []string{"/status", "/no"}}))
+		east.setIndex("x", &pb.IndexDefinition{Fields: []string{"/status", "/no"}})
 		for east.state.IndexFrom != nil {
 			began := time.Now()
 			east.do(east.IndexStep(0))
 			steps = append(steps, time.Since(began))
 		}
 		b.StopTimer()
-		east.do(east.SetIndex("acme", "x", nil))
+		east.setIndex("x", nil)
 		for east.state.IndexFrom != nil {
 			east.do(east.IndexStep(0))
 		}

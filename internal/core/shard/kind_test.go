@@ -117,8 +117,8 @@ var kindStories = []kindStory{
 		east.do(commitOf(&pb.CommitRequest{Tenant: "acme", Ops: []*pb.Op{{Key: "r1"}}}))
 	}},
 	{name: "an index built and another dropped", kind: shardpb.Kind_KIND_INDEX, prepare: withIndexes, append: func(east *lone) {
-		east.do(east.SetIndex("acme", "new", &pb.IndexDefinition{Fields: []string{"/n"}}))
-		east.do(east.SetIndex("acme", "unique", nil))
+		east.setIndex("new", &pb.IndexDefinition{Fields: []string{"/n"}})
+		east.setIndex("unique", nil)
 		east.finishIndexes()
 	}},
 	{name: "a retry", kind: shardpb.Kind_KIND_WRITE, prepare: withOpenItems, append: func(east *lone) {
@@ -400,9 +400,20 @@ func withIndexes(east, west *lone) {
 	for i := range 40 {
 		east.put(fmt.Sprint("r", i), fmt.Sprintf(`{"n":%d}`, i))
 	}
-	east.do(east.SetIndex("acme", "plain", &pb.IndexDefinition{Fields: []string{"/n"}}))
-	east.do(east.SetIndex("acme", "unique", &pb.IndexDefinition{Fields: []string{"/n"}, Unique: true}))
+	east.setIndex("plain", &pb.IndexDefinition{Fields: []string{"/n"}})
+	east.setIndex("unique", &pb.IndexDefinition{Fields: []string{"/n"}, Unique: true})
 	east.finishIndexes()
+}
+
+// setIndex defines one of acme's under a key of its own, or drops it if the definition is nil.
+func (l *lone) setIndex(name string, definition *pb.IndexDefinition) {
+	key := new(fmt.Sprint("index-", l.ShardState().Outbox.End))
+	put := &pb.PutIndexRequest{Tenant: "acme", Name: name, Definition: definition, IdempotencyKey: key}
+	request := &pb.Request{Body: &pb.Request_PutIndex{PutIndex: put}}
+	if definition == nil {
+		request.Body = &pb.Request_DeleteIndex{DeleteIndex: &pb.DeleteIndexRequest{Tenant: "acme", Name: name, IdempotencyKey: key}}
+	}
+	l.do(l.SetIndex(request, false))
 }
 
 func (l *lone) finishIndexes() {

@@ -262,7 +262,8 @@ func (s *Shard) Report() *pb.ShardStatus {
 	}
 	if s.status.Leading {
 		report.Leader, report.Stalled = s.M.Self().Name, s.Group.Stalled()
-		report.StrandedComplete = a.LedgerComplete() // A follower may have missed a whole takeover.
+		// A follower may have missed a whole takeover.
+		report.StrandedComplete = a.LedgerComplete() && s.state.SettleFrom == nil
 	}
 	if a.Claimant == a.Region {
 		report.TenantsOwned = report.Tenants

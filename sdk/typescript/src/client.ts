@@ -199,15 +199,15 @@ export class Client {
     tenant: string,
     name: string,
     definition: api.IndexDefinition,
-    options: o.CallOptions = {},
+    options: o.KeyedOptions = {},
   ): Promise<api.Index> {
-    checkOptions(options, o.callOptions);
+    checkOptions(options, o.keyedOptions);
     return body(await this.#write("PUT", indexPath(tenant, name), definition, options));
   }
 
   /** Removes an index, whether or not it exists. */
-  async deleteIndex(tenant: string, name: string, options: o.CallOptions = {}): Promise<void> {
-    checkOptions(options, o.callOptions);
+  async deleteIndex(tenant: string, name: string, options: o.KeyedOptions = {}): Promise<void> {
+    checkOptions(options, o.keyedOptions);
     await this.#write("DELETE", indexPath(tenant, name), {}, options);
   }
 

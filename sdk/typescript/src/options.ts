@@ -73,7 +73,7 @@ export interface KeyedOptions extends CallOptions {
   /** Makes the write once, even if another call repeats it. By default each call draws its own. */
   idempotencyKey?: string | undefined;
 }
-const keyedOptions = [...callOptions, "idempotencyKey"];
+export const keyedOptions = [...callOptions, "idempotencyKey"];
 
 export interface CreateTenantOptions extends KeyedOptions {
   home: Region;

@@ -53,10 +53,14 @@ func (m *Market) tickets() (ops []*pb.Op) {
 // changeIndex mostly defines one.
 func (m *Market) changeIndex() *pb.Request {
 	tenant, x := m.tenants[m.skewed(len(m.tenants))].name, m.anyIndex()
+	m.serial++
+	key := new(fmt.Sprint("index-", m.serial))
 	if x.Name != "by-lot" && m.chance(0.2) {
-		return &pb.Request{Body: &pb.Request_DeleteIndex{DeleteIndex: &pb.DeleteIndexRequest{Tenant: tenant, Name: x.Name}}}
+		drop := &pb.DeleteIndexRequest{Tenant: tenant, Name: x.Name, IdempotencyKey: key}
+		return &pb.Request{Body: &pb.Request_DeleteIndex{DeleteIndex: drop}}
 	}
-	return &pb.Request{Body: &pb.Request_PutIndex{PutIndex: &pb.PutIndexRequest{Tenant: tenant, Name: x.Name, Definition: x.Definition}}}
+	put := &pb.PutIndexRequest{Tenant: tenant, Name: x.Name, Definition: x.Definition, IdempotencyKey: key}
+	return &pb.Request{Body: &pb.Request_PutIndex{PutIndex: put}}
 }
 
 func (m *Market) query(at ticket) *pb.Request {

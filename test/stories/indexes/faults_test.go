@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"tidewell.dev/homeport/internal/core"
+	"tidewell.dev/homeport/internal/core/shard"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 	. "tidewell.dev/homeport/test/stories"
 )
@@ -67,14 +68,35 @@ func TestTheSurvivorFinishesABuildWhoseStepsWereStranded(t *testing.T) {
 	seatMany(c, 900)
 	c.Must(East, define("seats", true, "/seat"))
 	c.Cut()
-	awaitState(c, East, "seats", pb.IndexReady)
+	c.Run(30 * time.Second)
+	c.Expect(pb.Code_CODE_PRECONDITION_FAILED, East, seat("twin", 1))
 	c.Must(East, seat("k899", 5000))
-	Equal(c, "its state in West", c.Tenant(West, "acme").Index("seats").State, pb.IndexBuilding)
+	for _, region := range []pb.Region{East, West} {
+		Equal(c, "its state in "+region.Name(), c.Tenant(region, "acme").Index("seats").State, pb.IndexBuilding)
+	}
 	c.Kill(East)
 	c.AwaitOwner("acme", West)
 	awaitState(c, West, "seats", pb.IndexReady)
 	c.BringBack(East)
 	wantScan(c, "seats")
+}
+
+func TestAnIndexThatWasReadyRefusesADuplicateAfterATakeover(t *testing.T) {
+	c := shop(t, inSmallSteps)
+	seatMany(c, 900)
+	c.Must(East, define("seats", true, "/seat"))
+	for end := c.Now() + time.Minute; c.Tenant(East, "acme").Index("seats").State != pb.IndexReady && c.Now() < end; {
+		c.Run(time.Millisecond)
+	}
+	built := c.Tenant(East, "acme").IndexBytes
+	c.Sever()
+	c.Kill(East)
+	Equal(c, "the bytes of its rows in West", c.Tenant(West, "acme").IndexBytes, built)
+	c.AwaitOwner("acme", West)
+	c.Poll(West, seat("twin", 1), func(r *pb.Response) bool {
+		return r.GetError().GetCode() == pb.Code_CODE_PRECONDITION_FAILED
+	})
+	awaitState(c, West, "seats", pb.IndexReady)
 }
 
 func TestARivalTakeoverKeepsWhatTheFirstSurvivorDefined(t *testing.T) {
@@ -99,9 +121,12 @@ func TestARivalTakeoverKeepsWhatTheFirstSurvivorDefined(t *testing.T) {
 }
 
 func TestAfterRivalTakeoversTheLastWordOnEachIndexStands(t *testing.T) {
-	c := TwoSitesWithATenantEach(t)
+	atBothLevels(t, lastWordStands)
+}
+
+func lastWordStands(t *testing.T, level func(*core.Config)) {
+	c := TwoSitesWithATenantEach(t, level)
 	seatMany(c, 50)
-	seats := func(name string) *pb.Request { return define(name, false, "/seat") }
 	ask := func(region pb.Region, requests ...*pb.Request) {
 		for _, request := range requests {
 			c.Must(region, request)
@@ -170,6 +195,39 @@ func TestABuildWaitsForRoomOnTheDisks(t *testing.T) {
 	c.Expect(pb.Code_CODE_DISK_FULL, East, define("more", false, "/seat"))
 	c.ClearDisks(East)
 	wantScan(c, "seats")
+}
+
+func TestABuildLeavesTheLastRoomToOthersAndItsIndexCanBeDroppedFromAFullDisk(t *testing.T) {
+	const total = 64 << 20
+	c := shop(t)
+	c.UseSmallDisks(total)
+	seatMany(c, 900)
+	c.Must(East, seats("built"))
+	awaitState(c, East, "built", pb.IndexReady)
+	c.Checkpoint()
+	leader, _ := c.LeaderOf(East, "acme")
+	inLastRoom := func() (in bool) {
+		leader.Core.Replicas(func(s *shard.Shard) bool {
+			space := s.Space()
+			in = !space.Full && space.Room.Writes < space.Kept*3/4
+			return false
+		})
+		return in
+	}
+	for free := int64(total / 3); !inLastRoom() && free > 0; free -= total / 128 {
+		c.FillDisks(East, total, free)
+		c.Run(2 * time.Second)
+	}
+	c.Must(East, seats("waits"))
+	c.Run(5 * time.Second)
+	Equal(c, "its state", c.Tenant(East, "acme").Index("waits").State, pb.IndexBuilding)
+
+	c.FillDisks(East, total, total/50)
+	c.Run(2 * time.Second)
+	c.Expect(pb.Code_CODE_DISK_FULL, East, seat("more", 1))
+	c.Insist(East, drop("built"), "")
+	c.Insist(East, drop("waits"), "")
+	c.Eventually("the rows are gone", func() bool { return c.Tenant(East, "acme").IndexBytes == 0 })
 }
 
 // stockedWithSeats has records a to e, whose documents can be spoilt, in the seats 1 to 5.

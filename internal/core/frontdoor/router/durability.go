@@ -43,7 +43,7 @@ func (w *writer) needsLink(j *job, s *shard.Shard) bool {
 	case inBoth:
 		return true
 	case safe: // A repeat adds no entry, and its first attempt may be safe already.
-		repeats := j.repeats || createsExisting(request, s)
+		repeats := j.repeats || createsExisting(request, s) || w.mayRepeatDefinition(request, s)
 		return !repeats && !s.ShardState().Alone(w.lease.Standing().Deposed)
 	default:
 		return w.createsForOtherRegion(request, s)
@@ -64,7 +64,10 @@ func storedKeyOf(request *pb.Request) string {
 	if quota := request.GetSetQuota(); quota != nil {
 		return apply.QuotaKey(quota)
 	}
-	return request.GetCommit().GetIdempotencyKey()
+	if commit := request.GetCommit(); commit != nil {
+		return commit.GetIdempotencyKey()
+	}
+	return apply.IndexKey(apply.IndexRequestOf(request).GetKey())
 }
 
 // admitCommit admits a commit at its tenant's owner, unless a failover could still undo that tenant's creation.

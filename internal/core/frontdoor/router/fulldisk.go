@@ -44,9 +44,10 @@ func (w *writer) lackOfRoom(j *job, s *shard.Shard) (why *pb.Error, passing bool
 	return why, why != nil && s.OverItsShare(request.GetCommit(), space) == nil
 }
 
-// frees reports whether a write only frees room, in time: it deletes records, or discards a stranded write.
+// frees reports whether a write only frees room, in time: it deletes records or an index, or discards a stranded
+// write.
 func frees(request *pb.Request) bool {
-	return request.GetCommit().OnlyDeletes() || request.GetResolve().GetDiscard()
+	return request.GetCommit().OnlyDeletes() || request.GetDeleteIndex() != nil || request.GetResolve().GetDiscard()
 }
 
 // takeRoom charges a write that is being proposed for the most that it can replace, if the disk is full. The

@@ -119,6 +119,9 @@ func (j *job) repeatable() bool {
 	if commit := j.GetRequest().GetCommit(); commit != nil {
 		return commit.GetIdempotencyKey() != ""
 	}
+	if request := j.GetRequest(); request.Traits().Has(pb.Defining) {
+		return storedKeyOf(request) != ""
+	}
 	return !j.isOrder() || !j.GetRequest().Writes()
 }
 

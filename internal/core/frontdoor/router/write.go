@@ -89,7 +89,7 @@ func (w *writer) write(j *job) {
 		w.admitReplayStep(j, s)
 	case owner == w.region && request.GetCommit() != nil:
 		w.admitCommit(j, s, tenant)
-	case owner == w.region || epoch != 0 && request.GetCreateTenant() != nil:
+	case owner == w.region || epoch != 0 && request.GetCreateTenant() != nil && !createsWithIndexes(request, s):
 		w.admit(j, s)
 	case j.source != remoteRegion:
 		w.forward(j, s, epoch, false)
@@ -278,14 +278,13 @@ func (w *writer) command(j *job, s *shard.Shard) *shardpb.Command {
 		create.Actor, create.RoomBytes, create.Creation = j.Actor, uint64(w.handoverBytes), shard.CreationOf(body.CreateTenant)
 		create.UnlessDeleted = body.CreateTenant.UnlessDeleted
 		create.UnlessRegionAway = body.CreateTenant.UnlessRegionAway
-		return &shardpb.Command{Body: &shardpb.Command_Create{Create: create}}
+		command := &shardpb.Command{Body: &shardpb.Command_Create{Create: create}}
+		return s.WithIndexes(command, j.GetRequest(), w.cannotBeSafe(s))
 	case *pb.Request_SetQuota:
 		change := &shardpb.SetQuota{Request: body.SetQuota, AwaitDelivery: !w.answersQuotaAtOnce(s)}
 		return &shardpb.Command{Body: &shardpb.Command_SetQuota{SetQuota: change}}
-	case *pb.Request_PutIndex:
-		return s.SetIndex(body.PutIndex.Tenant, body.PutIndex.Name, body.PutIndex.Definition)
-	case *pb.Request_DeleteIndex:
-		return s.SetIndex(body.DeleteIndex.Tenant, body.DeleteIndex.Name, nil)
+	case *pb.Request_PutIndex, *pb.Request_DeleteIndex:
+		return s.SetIndex(j.GetRequest(), w.cannotBeSafe(s))
 	case *pb.Request_Resolve:
 		// A region that took over without the discard would find the item open, and could replay it. Even a deposed one may yet take over.
 		resolve := &shardpb.Resolve{Request: body.Resolve, Actor: j.Actor, AwaitDelivery: body.Resolve.Discard}

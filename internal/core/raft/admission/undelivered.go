@@ -148,3 +148,19 @@ func (c *Control) heldForLag(t *tenant, next waiter) bool {
 		return own >= o.window(c.m.Now())-all
 	}
 }
+
+// steps is the account of the entries that no client waits for: those that build or clear an index, or expire records.
+var steps = quota.AccountOf("the node's steps", "")
+
+// PassForSteps is only for EnterOutbox. It counts such an entry as a write of one more tenant.
+func (c *Control) PassForSteps() Pass {
+	return Pass{writes: &c.writes, tenant: &tenant{queueName: queueName{account: steps}, credential: steps}}
+}
+
+// HoldsSteps reports whether the next such entry must wait until more has been delivered. Nobody waits for steps, so their
+// window never opens faster than the deliveries show that it may.
+func (c *Control) HoldsSteps() bool {
+	o := &c.outboxes
+	own, window := o.byTenant[steps], max(leastUndelivered, Cost(o.delivered))
+	return own > 0 && !o.Silent && (o.Oldest >= overdueLag || own >= window-o.undelivered)
+}

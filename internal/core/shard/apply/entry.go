@@ -74,10 +74,12 @@ func (ef *effects) enact(c *Change, origin pb.Region, offset uint64, e *shardpb.
 		c.setDecision(s, s.Decision)
 	}
 	c.keepQuotaKey(origin, offset, e)
+	c.enactIndexChanges(origin, offset, e)
 }
 
 // retract is the inverse of enact, for the newest entry of the outbox that is still in effect.
 func (ef *effects) retract(c *Change, e *shardpb.Entry) {
+	c.retractIndexChanges(e)
 	c.kindOf(e.Kind).retract(c, ef.ledger, e)
 	for _, h := range e.Handovers {
 		ef.retractHandover(c, h)

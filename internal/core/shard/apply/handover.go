@@ -57,23 +57,37 @@ func (w *handoverWriter) create(c *Change, r *shardpb.Create) Result {
 		stranded := max(c.StrandedEpoch(r.Tenant), undone)
 		used = max(used, c.aboveStranded(stranded, c.lastStrandedCreation(r.Tenant)))
 		epoch := ownership.NextEpoch(max(used, c.aboveDeleted(r.Tenant)), owner)
-		w.appendCreation(c, &shardpb.Handover{
-			Tenant: r.Tenant, Home: r.Home, Owner: owner, Epoch: epoch, Creation: r.Creation,
-		})
+		h := &shardpb.Handover{Tenant: r.Tenant, Home: r.Home, Owner: owner, Epoch: epoch, Creation: r.Creation}
+		w.appendCreation(c, h, c.indexesOfCreation(h, r.Indexes))
 	}
 	t := c.current(r.Tenant)
 	if r.Home != t.Home && r.Home != t.FirstHome {
 		return Refused(pb.Errorf(pb.Code_CODE_CONFLICT, "tenant %q exists, with its home in %s; move it to change that",
 			r.Tenant, t.Home.Name()))
 	}
+	indexes := &indexWriter{outbox: w.outbox}
+	var answer Result
+	switch {
+	case created && t.Owner == c.Here:
+		indexes.settleCreated(c, r.Tenant, t.Identity())
+	case created || r.Indexes == nil:
+	case t.Owner != c.Here:
+		return Result{Elsewhere: true}
+	default:
+		if answer = indexes.carryOut(c, r.Tenant, r.Indexes); answer.Response != nil {
+			return answer
+		}
+	}
+	t = c.current(r.Tenant)
 	response := &pb.CreateTenantResponse{
 		Tenant: c.Shard.DescribeTenant(r.Tenant, t), Created: created, Made: c.describeCreation(r.Tenant),
 	}
-	answer := Result{Response: &pb.Response{Body: &pb.Response_CreateTenant{CreateTenant: response}}}
+	response.Tenant.Indexes = c.describeAsked(r.Tenant, r.Indexes)
+	answer.Response = &pb.Response{Body: &pb.Response_CreateTenant{CreateTenant: response}}
 	// The answer waits until the creation is safe, and until the tenant's owner has heard of it.
 	mayBeUnsafe := t.Seq == 0 && c.Allows(release.Rolling)
 	if t.LastOrigin == c.Here && (mayBeUnsafe || t.Owner != c.Here) {
-		answer.Offset = t.LastOffset
+		answer.Offset = max(answer.Offset, t.LastOffset)
 	}
 	return answer
 }

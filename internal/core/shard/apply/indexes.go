@@ -31,7 +31,8 @@ type indexed struct {
 }
 
 func (x indexed) covers(record string) bool {
-	return strings.HasPrefix(record, x.Definition.Prefix) && (x.BuildFrom == nil || record < *x.BuildFrom)
+	built := x.BuildFrom == nil || x.BuiltAt != 0
+	return strings.HasPrefix(record, x.Definition.Prefix) && (built || record < *x.BuildFrom)
 }
 
 // rowOf returns nil if the record is not in the index.

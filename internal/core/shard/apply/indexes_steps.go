@@ -22,6 +22,9 @@ import (
 //	defined -> building -> ready -> dropped -> its rows cleared -> gone
 //	                    -> failed -> its rows cleared -> dropped -> gone
 //
+// An index that covers every record stays `building` until the other region has that step. Otherwise a takeover could undo
+// the end of a build that a client has seen, and the survivor would accept what the index refuses.
+//
 // A dropped index loses its name at once, so that the name can be used again. Its rows go in steps as they came, since a
 // deletion of their whole range could not be retracted.
 //
@@ -40,8 +43,7 @@ const (
 // indexWriter defines, builds and drops indexes.
 type indexWriter struct{ outbox *outboxWriter }
 
-// set defines an index, or drops it. A repeat changes nothing. It takes the first step too, so a small tenant's index is
-// ready at once.
+// set defines an index, or drops it.
 func (w *indexWriter) set(c *Change, r *shardpb.SetIndex) Result {
 	switch t := c.current(r.Tenant); {
 	case Unwritable(c.ShardState) != nil:
@@ -52,7 +54,16 @@ func (w *indexWriter) set(c *Change, r *shardpb.SetIndex) Result {
 		return Result{Elsewhere: true}
 	case !t.Live():
 		return Refused(NoSuchTenant(r.Tenant))
+	case r.Request != nil:
+		return w.answerRequest(c, r.Tenant, r.Request)
+	default:
+		return w.setWithoutKey(c, r)
 	}
+}
+
+// setWithoutKey is for a command from below the level release.IndexRequests, as are define, drop and restore. It knows
+// a repeat only by the index's present state.
+func (w *indexWriter) setWithoutKey(c *Change, r *shardpb.SetIndex) Result {
 	was, term := keyspace.IndexNamed(c.IndexesOf(r.Tenant), r.Name), c.ShardState.Term
 	if r.Definition == nil && c.ShardState.ForkOpen() {
 		c.Set(c.droppedIndexKey(r.Tenant, r.Name), binary.AppendUvarint(nil, term))
@@ -67,7 +78,7 @@ func (w *indexWriter) set(c *Change, r *shardpb.SetIndex) Result {
 		}
 		w.advance(c, r.Tenant, x, r.Step)
 	case r.Definition != nil && !index.Same(r.Definition, was.Definition):
-		return Refused(pb.Errorf(pb.Code_CODE_CONFLICT, "the tenant has another index named %q; delete that first, or choose another name", r.Name))
+		return Refused(ErrOtherIndex(r.Name))
 	case r.Definition != nil && was.AskedIn < term && c.ShardState.ForkOpen(): // The repeat outranks a rival's drop.
 		now := was.CloneVT()
 		now.AskedIn = term
@@ -85,23 +96,50 @@ func (w *indexWriter) set(c *Change, r *shardpb.SetIndex) Result {
 // define completes an index that has its name and its definition.
 func (w *indexWriter) define(c *Change, tenant string, x *shardpb.Index) *pb.Error {
 	all := c.IndexesOf(tenant)
-	x.Id, x.BuildFrom = 1, &x.Definition.Prefix
-	named := 0
-	for _, other := range all {
-		if other.Id == x.Id {
-			x.Id++
+	if refusal := lacksRoomForIndex(all); refusal != nil {
+		return refusal
+	}
+	x.Id, x.BuildFrom = freeIndexID(all), &x.Definition.Prefix
+	w.append(c, tenant, &shardpb.Indexing{Now: x, Defines: true}, nil)
+	return nil
+}
+
+func freeIndexID(all []*shardpb.Index) uint32 {
+	id := uint32(1)
+	for _, x := range all {
+		if x.Id == id {
+			id++
 		}
-		if other.Name != "" {
+	}
+	return id
+}
+
+// ErrTooManyIndexes refuses a definition for a tenant that has all that it may.
+func ErrTooManyIndexes() *pb.Error {
+	return pb.Errorf(pb.Code_CODE_CONFLICT, "a tenant may have %d indexes; delete one first", limits.Indexes)
+}
+
+// ErrOtherIndex refuses a definition whose name has another.
+func ErrOtherIndex(name string) *pb.Error {
+	return pb.Errorf(pb.Code_CODE_CONFLICT,
+		"the tenant has another index named %q; delete that first, or choose another name", name)
+}
+
+// lacksRoomForIndex returns why a client cannot add an index to a tenant's, or nil.
+func lacksRoomForIndex(all []*shardpb.Index) *pb.Error {
+	named := 0
+	for _, x := range all {
+		if x.Name != "" {
 			named++
 		}
 	}
 	switch {
 	case named >= limits.Indexes:
-		return pb.Errorf(pb.Code_CODE_CONFLICT, "a tenant may have %d indexes; delete one first", limits.Indexes)
+		return ErrTooManyIndexes()
 	case len(all) >= 2*limits.Indexes:
-		return pb.Errorf(pb.Code_CODE_OVERLOADED, "the rows of the tenant's deleted indexes are still being removed; try again shortly")
+		return pb.Errorf(pb.Code_CODE_OVERLOADED,
+			"the rows of the tenant's deleted indexes are still being removed; try again shortly")
 	}
-	w.append(c, tenant, &shardpb.Indexing{Now: x, Defines: true}, nil)
 	return nil
 }
 
@@ -122,17 +160,29 @@ func (w *indexWriter) restore(c *Change, stranded []*shardpb.Entry) {
 		}
 		name, defines := cmp.Or(was, now).Name, now.Name != ""
 		held := keyspace.IndexNamed(c.IndexesOf(e.Tenant), name)
-		droppedIn, _ := binary.Uvarint(c.Get(c.droppedIndexKey(e.Tenant, name)))
-		if max(held.GetAskedIn(), droppedIn) > now.AskedIn || defines && held != nil && index.Same(held.Definition, now.Definition) {
+		same := defines && held != nil && index.Same(held.Definition, now.Definition)
+		if same || c.lastAskedIn(e.Tenant, name, held) > now.AskedIn {
 			continue
 		}
 		if held != nil {
 			w.drop(c, e.Tenant, held, now.AskedIn)
 		}
-		if defines {
-			_ = w.define(c, e.Tenant, &shardpb.Index{Name: name, Definition: now.Definition, AskedIn: now.AskedIn}) // It may have too many.
+		if !defines {
+			continue
+		}
+		refusal := w.define(c, e.Tenant, &shardpb.Index{Name: name, Definition: now.Definition, AskedIn: now.AskedIn})
+		if refusal != nil {
+			c.Shard.M.Log().Error("an index that a rival defined is lost; define it again",
+				"tenant", e.Tenant, "index", name, "why", refusal.Detail)
 		}
 	}
+}
+
+// lastAskedIn returns the last term in which a client asked about a name without leaving a decision. The index that has
+// the name may be nil.
+func (c *Change) lastAskedIn(tenant, name string, held *shardpb.Index) uint64 {
+	droppedIn, _ := binary.Uvarint(c.Get(c.droppedIndexKey(tenant, name)))
+	return max(held.GetAskedIn(), droppedIn)
 }
 
 func (c *Change) droppedIndexKey(tenant, name string) []byte {
@@ -152,8 +202,26 @@ func isUnfinished(x *shardpb.Index) bool { return x.BuildFrom != nil || x.Cleari
 
 // resumeIndexing has the leader look for steps to take, from a tenant on.
 func (c *Change) resumeIndexing(tenant string) {
-	if from := c.State.IndexFrom; from == nil || tenant < *from {
-		c.State.IndexFrom, c.Restated = new(strings.Clone(tenant)), true
+	c.lowerCursor(&c.State.IndexFrom, tenant)
+	if c.Allows(release.IndexTurns) {
+		c.lowerCursor(&c.State.ClearFrom, tenant)
+	}
+}
+
+// lowerCursor takes a field of the state that is nil, or else the first name that may have some work.
+func (c *Change) lowerCursor(from **string, tenant string) {
+	if *from == nil || tenant < **from {
+		*from, c.Restated = new(strings.Clone(tenant)), true
+	}
+}
+
+// raiseIndexLevel is told of each level that a shard is about to go to.
+func (c *Change) raiseIndexLevel(to release.Level) {
+	if !c.Allows(release.IndexRequests) && to >= release.IndexRequests {
+		c.State.EarlierIndexesAt = c.ShardState.Outbox.End
+	}
+	if !c.Allows(release.IndexTurns) && to >= release.IndexTurns {
+		c.State.ClearFrom = c.State.IndexFrom
 	}
 }
 
@@ -162,35 +230,98 @@ func (c *Change) inheritIndexing(tenant string, t *keyspace.Row) {
 	if t.Indexes > 0 && t.Owner == c.Here {
 		c.resumeIndexing(tenant)
 	}
+	c.reviewIndexDecisions(tenant)
 }
 
-// step takes one for the first tenant that this region owns, and that has any to take.
+// step takes one for a tenant that this region owns, and that has any to take.
 func (w *indexWriter) step(c *Change, step *shardpb.IndexStep) {
-	if c.State.IndexFrom == nil || !c.ShardState.Writable() || HandoversPending(c.State) {
-		return
+	switch {
+	case !c.ShardState.Writable() || HandoversPending(c.State):
+	case step.Settles:
+		w.settleStep(c, step)
+	case step.OnlyClears:
+		w.stepFirst(c, &c.State.ClearFrom, func(_ string, x *shardpb.Index) bool { return x.Clearing }, step)
+	case c.Allows(release.IndexTurns):
+		c.resumeBuilt()
+		w.stepInTurn(c, step)
+	default:
+		w.stepFirst(c, &c.State.IndexFrom, c.mayStep, step)
 	}
-	for range mostTenantsPassed {
-		tenant, found := c.firstUnfinished(*c.State.IndexFrom)
+}
+
+// mayStep reports whether an index has a step to take now. If it waits for the other region, resumeBuilt will find it.
+func (c *Change) mayStep(tenant string, x *shardpb.Index) bool {
+	if x.BuiltAt == 0 || c.isShared(x.BuiltIn, x.BuiltAt) || c.ShardState.ForkOpen() {
+		return isUnfinished(x)
+	}
+	c.lowerCursor(&c.State.BuiltFrom, tenant)
+	c.State.BuiltThrough, c.Restated = max(c.State.BuiltThrough, x.BuiltAt), true
+	return false
+}
+
+// BuildsAreSafe reports whether the indexes that wait for the other region may go on, given how far that has the outbox.
+func BuildsAreSafe(state *shardpb.State, delivered uint64) bool {
+	return state.BuiltFrom != nil && (state.BuiltThrough <= delivered || state.ShardState.ForkOpen())
+}
+
+func (c *Change) resumeBuilt() {
+	if BuildsAreSafe(c.State, KnownDelivered(c.State)) {
+		c.resumeIndexing(*c.State.BuiltFrom)
+		c.State.BuiltFrom, c.State.BuiltThrough, c.Restated = nil, 0, true
+	}
+}
+
+// stepInTurn goes round the tenants, so that no build waits for the end of another. Each round begins at IndexFrom.
+func (w *indexWriter) stepInTurn(c *Change, step *shardpb.IndexStep) {
+	var stepped string
+	if c.State.IndexTurn != "" {
+		turn := new(c.State.IndexTurn)
+		stepped = w.stepFirst(c, &turn, c.mayStep, step)
+		c.State.IndexTurn = ""
+		if turn != nil {
+			c.State.IndexTurn = *turn
+		}
+	}
+	if c.State.IndexTurn == "" {
+		stepped = w.stepFirst(c, &c.State.IndexFrom, c.mayStep, step)
+	}
+	if stepped != "" {
+		c.State.IndexTurn = stepped + "\x00"
+	}
+	c.Restated = true
+}
+
+// stepFirst takes a step of the first index that is due, from a cursor on, and returns its tenant or "". It moves the
+// cursor past the tenants that have none, and makes it nil if no tenant is left.
+func (w *indexWriter) stepFirst(
+	c *Change, from **string, isDue func(tenant string, x *shardpb.Index) bool, step *shardpb.IndexStep,
+) (stepped string) {
+	for passed := 0; *from != nil && passed < mostTenantsPassed; passed++ {
+		tenant, found := c.firstTenantIn(schema.UnfinishedIndexes, **from)
 		t := c.current(tenant)
 		switch {
 		case !found:
-			c.State.IndexFrom, c.Restated = nil, true
-			return
+			*from, c.Restated = nil, true
+			return ""
 		case t.Live() && t.Owner == c.Here:
-			all := c.IndexesOf(tenant)
-			if i := slices.IndexFunc(all, isUnfinished); i >= 0 {
-				w.advance(c, tenant, all[i], step)
-				return
+			for _, x := range c.IndexesOf(tenant) {
+				if isDue(tenant, x) {
+					w.advance(c, tenant, x, step)
+					return tenant
+				}
 			}
 		}
-		c.State.IndexFrom, c.Restated = new(tenant+"\x00"), true
+		*from, c.Restated = new(tenant+"\x00"), true
 	}
+	return ""
 }
 
-func (c *Change) firstUnfinished(from string) (tenant string, found bool) {
-	_, end := c.Table(schema.UnfinishedIndexes)
-	c.Scan(c.Named(schema.UnfinishedIndexes, from), end, func(key, _ []byte) bool {
-		tenant, found = string(c.Rest(key)), true
+// firstTenantIn returns the first that has a key in a table, from a name on.
+func (c *Change) firstTenantIn(table schema.Table, from string) (tenant string, found bool) {
+	_, end := c.Table(table)
+	c.Scan(c.Named(table, from), end, func(key, _ []byte) bool {
+		tenant, _, _ = strings.Cut(string(c.Rest(key)), "\x00")
+		found = true
 		return false
 	})
 	return tenant, found
@@ -202,9 +333,13 @@ func (w *indexWriter) advance(c *Change, tenant string, was *shardpb.Index, step
 	now, rows := was.CloneVT(), &shardpb.IndexRows{}
 	if was.Clearing {
 		rows.Removed = c.nextToClear(tenant, now, int(step.Records))
+	} else if was.BuiltAt != 0 {
+		now.BuildFrom, now.BuiltIn, now.BuiltAt = nil, 0, 0
 	} else if failure, keys := c.build(tenant, now, step, rows); failure != "" {
 		now.Failure, now.FailedKeys = failure, keys[:min(len(keys), mostFailedKeys)]
 		now.BuildFrom, now.Clearing, rows = nil, true, nil
+	} else if now.BuildFrom == nil && c.Allows(release.SafeBuilds) && !step.Awaited && !c.ShardState.ForkOpen() {
+		now.BuildFrom, now.BuiltIn, now.BuiltAt = new(""), c.Here, c.ShardState.Outbox.End+1
 	}
 	if now.Name == "" && !now.Clearing {
 		now = nil

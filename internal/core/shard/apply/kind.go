@@ -13,8 +13,9 @@ import (
 // a line in kinds below. The compiler then asks for each part, and TestEveryKindIsRetractedWithoutATrace for a story.
 // No part has a default, on purpose: one that does nothing is written out, so that somebody has decided that.
 //
-// Any entry may also carry handovers, resolutions, settings and a quota's key. Those are enacted and retracted for all
-// kinds alike (entry.go). A command is judged, and becomes an entry or not, in the part that applier.execute names.
+// Any entry may also carry handovers, resolutions, settings, changes of indexes and a quota's key. Those are enacted
+// and retracted for all kinds alike (entry.go). A command is judged, and becomes an entry or not, in the part that
+// applier.execute names.
 
 // kind is all that may happen to an entry.
 type kind interface {

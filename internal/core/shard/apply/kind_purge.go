@@ -25,6 +25,7 @@ type purgeKind struct{}
 var sparedByPurge = []schema.Table{
 	schema.Condemned, schema.Deletions, schema.UndoneEpochs, schema.Deferred, // They have no documents.
 	schema.Ledger, schema.ItemParts, schema.Watches, // The sweep has gone through them, item by item.
+	schema.IndexDecisions,                               // Settling removes those that are for no tenant.
 	schema.TenantDictionaries, schema.SpareDictionaries, // See dropDictionaries.
 }
 

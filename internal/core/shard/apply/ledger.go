@@ -34,6 +34,7 @@ func (l *ledgerWriter) file(c *Change, in *ownership.Stranding, p ownership.Posi
 	}
 	k := c.kindOf(e.Kind)
 	k.strand(c, l, in, p.Origin, e)
+	c.strandIndexChanges(p, e)
 	if k.item() == nil {
 		return nil
 	}
@@ -71,6 +72,7 @@ func (l *ledgerWriter) countOpen(c *Change, item *shardpb.Item, sign int) {
 	c.OpenedItems = c.OpenedItems || sign > 0
 	if ledger.IsCreation(item) {
 		c.State.CreationsOpen += uint64(sign)
+		c.reviewIndexDecisions(item.Write.Tenant)
 	}
 }
 

@@ -21,6 +21,7 @@ func (c *Change) errMayBeDeleted(name string) *pb.Error {
 func (rs *resolver) replayCreation(c *Change, item *shardpb.Item, r *shardpb.Resolve) {
 	tenant := item.Write.Tenant
 	done := &shardpb.Resolution{Item: ledger.NameOf(item), State: ledger.Replayed, Actor: r.Actor, Order: r.Order}
+	defer (&indexWriter{outbox: rs.outbox}).settleCreated(c, tenant, keyspace.IdentityOf(item.Write))
 	if c.current(tenant).Exists() {
 		rs.close(c, done) // it was forced, which says that the two tenants are one
 		if !c.BeforeThirdRelease {
@@ -37,15 +38,17 @@ func (rs *resolver) replayCreation(c *Change, item *shardpb.Item, r *shardpb.Res
 	if !c.BeforeThirdRelease {
 		h.ReplayedEpoch = rules.OriginalEpoch(item)
 	}
-	rs.handovers.appendCreation(c, h, done)
+	rs.handovers.appendCreation(c, h, c.indexesOfReplay(item.Write), done)
 }
 
 // appendCreation creates a tenant, closes the stranded creations that this repeats, and makes the settings that were
 // lost with those.
-func (w *handoverWriter) appendCreation(c *Change, h *shardpb.Handover, resolutions ...*shardpb.Resolution) {
+func (w *handoverWriter) appendCreation(
+	c *Change, h *shardpb.Handover, indexes *shardpb.IndexChanges, resolutions ...*shardpb.Resolution,
+) {
 	e := &shardpb.Entry{
 		Kind: shardpb.Kind_KIND_CREATION, EpochBumps: c.ShardState.Outbox.EpochBumps, Handovers: []*shardpb.Handover{h},
-		Resolutions: resolutions,
+		Resolutions: resolutions, IndexChanges: indexes,
 	}
 	w.ledger.supersedeRepeats(c, e)
 	offset := w.outbox.append(c, e)

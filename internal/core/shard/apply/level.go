@@ -22,6 +22,7 @@ func LevelOf(state *shardpb.State) release.Level {
 // RaiseLevel takes in the level that a command announces, before the command is carried out.
 func (c *Change) RaiseLevel(announced release.Level) {
 	if announced > c.Level {
+		c.raiseIndexLevel(announced)
 		c.Level = announced
 		c.State.Level = uint32(announced)
 		c.Restated = true

@@ -160,6 +160,12 @@ func (l *logStore) blank(c *Change, origin pb.Region, after, through uint64) {
 func (c *Change) keptOf(p ownership.Position, raw []byte, condemned map[string]bool) []byte {
 	var e shardpb.Entry
 	c.Check(e.UnmarshalVTUnsafe(raw))
+	if e.Kind == shardpb.Kind_KIND_CREATION && e.IndexChanges != nil {
+		h := e.Handovers[0]
+		if c.outlivesPurge(p, &shardpb.Entry{Kind: e.Kind, Tenant: h.Tenant, Epoch: h.Epoch}) {
+			return raw // An archive needs its indexes.
+		}
+	}
 	if slices.Contains([]shardpb.Kind{shardpb.Kind_KIND_WRITE, shardpb.Kind_KIND_INDEX}, e.Kind) {
 		if _, known := condemned[e.Tenant]; !known {
 			condemned[e.Tenant] = c.HasCondemned(e.Tenant)

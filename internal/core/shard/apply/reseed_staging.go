@@ -132,9 +132,12 @@ func (rc *recovery) adopt(c *Change, survivor *shardpb.State) {
 	rc.logs.adoptPurges(c, survivor)
 	c.emptyLater()
 	state.ExpiresRecords = survivor.ExpiresRecords
-	if _, found := c.firstUnfinished(""); found {
+	if _, found := c.firstTenantIn(schema.UnfinishedIndexes, ""); found {
 		c.resumeIndexing("")
 	}
+	state.HadIndexDecisions = survivor.HadIndexDecisions
+	state.EarlierIndexesAt, state.BuiltFrom, state.BuiltThrough = 0, nil, 0
+	c.reviewIndexDecisions(keyspace.Uncreated)
 	rc.ledger.reviewWatches(c)
 	loss := state.Loss
 	if state.Loss = nil; loss != nil {

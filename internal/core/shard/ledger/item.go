@@ -96,7 +96,7 @@ func PlacedItem(p ownership.Position, e *shardpb.Entry) *shardpb.Item {
 		Kind: e.Kind, UnixMs: e.UnixMs, Incarnation: p.Offset, Term: uint64(p.Term), Tenant: e.Tenant, Epoch: e.Epoch,
 		Seq: e.Seq, Handovers: e.Handovers,
 		Ops: e.Ops, IdempotencyKey: e.IdempotencyKey, Fingerprint: e.Fingerprint, Incomplete: e.Incomplete,
-		PieceOf: e.PieceOf, Asked: e.Asked,
+		PieceOf: e.PieceOf, Asked: e.Asked, IndexChanges: e.IndexChanges,
 	}}
 	if IsCreation(item) {
 		item.BaseEpoch = keyspace.BaseEpoch(e.Handovers[0].Epoch, e.EpochBumps) + e.Handovers[0].ImportedEpochs

@@ -46,7 +46,7 @@ type sweep struct {
 	found *shardpb.Expire
 	// foundBytes is what its records take, which its undo will hold.
 	foundBytes int
-	// notBefore paces the steps on a full disk.
+	// notBefore paces the steps on a full disk, and those that clear an index there.
 	notBefore machine.Instant
 }
 
@@ -62,6 +62,7 @@ func (s *stream) surveyDue() bool {
 func (s *stream) mayExpire() bool {
 	a := s.shard.ShardState()
 	complete := a.LedgerComplete() && !s.mirror.lease.Standing().Deposed.Valid()
+	complete = complete && s.shard.State().SettleFrom == nil // A stranded request may have dropped an index.
 	return a.Writable() && s.holdsLease() && complete && s.sweep.openings == s.shard.ItemOpenings()
 }
 
@@ -85,6 +86,7 @@ func (s *stream) expire() {
 	past, known := s.shard.Group.SurelyPast()
 	switch {
 	case !known:
+	case w.found != nil && s.heldForLag():
 	case w.found != nil:
 		s.proposeExpiry()
 	case surveys:

@@ -111,10 +111,12 @@ type Mirror struct {
 	stopping       bool
 	draining       bool // it waits for a turn of spare capacity
 	steppingLeast  bool // the shard with least to undo has a step under way
-	backlogs       backlogs
-	sendingPace    sendingPace
-	entryCost      entryCost
-	account        account
+	// stepsAsked counts the steps that have waited for a turn.
+	stepsAsked  uint64
+	backlogs    backlogs
+	sendingPace sendingPace
+	entryCost   entryCost
+	account     account
 	// failedUntil has the shards that have lately stalled while this node led them.
 	failedUntil map[pairing]machine.Instant
 	bodies      bodies

@@ -172,7 +172,9 @@ func (s *stream) atEase() bool {
 	taken := s.missing() == 0 && s.acknowledged == a.Inbox.End && s.proposals == 0 && !s.holding()
 	works := s.tending || s.reconciling || s.recording || s.reseeding || s.restoring || s.mergingLosses ||
 		s.histories.unfinished || s.leftOutSince != 0 || len(s.shard.State().Purges) > 0 || s.shard.State().IndexFrom != nil ||
-		s.shard.State().Blanking != nil || s.sweep.busy() || s.surveyDue() || !s.lossesShared() || !s.recoveryShared()
+		s.shard.State().Blanking != nil ||
+		s.shard.State().BuiltFrom != nil || s.shard.SettlingDue() ||
+		s.sweep.busy() || s.surveyDue() || !s.lossesShared() || !s.recoveryShared()
 	alarms := s.starved() || s.shard.State().MayHaveStandIns || s.shard.RefusesKeys() || a.NeedsEpochBump || a.OutOfEpochs()
 	return linked && sent && taken && !works && !alarms
 }

@@ -2,6 +2,9 @@ package mirror
 
 import (
 	"tidewell.dev/homeport/internal/core/raft/admission"
+	"tidewell.dev/homeport/internal/core/raft/replica"
+	"tidewell.dev/homeport/internal/core/region/failover"
+	"tidewell.dev/homeport/internal/core/region/lease"
 	"tidewell.dev/homeport/internal/core/shard"
 	"tidewell.dev/homeport/internal/core/shard/apply"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
@@ -10,6 +13,7 @@ import (
 // A shard sends its stranded writes only once it has undone them all. If a node's shards took turns, all would finish at about
 // the same time, and the survivor would have nothing to file until then. So the shard with least to undo goes first.
 // If there is room for a second step, that goes to the shard with most, which would otherwise be left to finish alone.
+// Among shards with as much to undo, or with nothing, the step that has waited longest goes first.
 
 // step proposes one step of a long task after another. It yields to this node's clients.
 func (s *stream) step(command func(entries uint32) *shardpb.Command) {
@@ -20,7 +24,27 @@ func (s *stream) step(command func(entries uint32) *shardpb.Command) {
 func (s *stream) stepCosting(cost admission.Cost, command func(entries uint32) *shardpb.Command) {
 	s.tending = true
 	s.nextStep, s.nextStepCost = command, cost
+	s.mirror.stepsAsked++
+	s.nextStepNumber = s.mirror.stepsAsked
 	s.mirror.admission.Spare.Await(s.mirror.takeStep)
+}
+
+// withdrawStep gives up a step that waits for its turn, if the region's writes wait for this shard. Its task goes on later.
+func (s *stream) withdrawStep(standing lease.Standing) {
+	if s.nextStep == nil {
+		return
+	}
+	switch failover.Decide(s.facts(standing)) {
+	case failover.Wait, failover.Rejoin:
+		return
+	case failover.CarryOn:
+		if !s.mayRaiseEpochs(standing) {
+			return
+		}
+	default:
+	}
+	s.nextStep = nil
+	s.tending = false
 }
 
 // undo takes the next step of a rejoin, if there is room for one.
@@ -43,6 +67,7 @@ func (mr *Mirror) takeStep() {
 	mr.steppingLeast = true
 	s.shard.Propose(command, func(r shard.Result) {
 		mr.steppingLeast = mr.steppingLeast && !least
+		s.chargeStep(command, r.LoggedBytes)
 		s.stepped(r) // first, so that its next step can have the next turn
 		turns.End(cost, r.Took)
 	})
@@ -50,6 +75,9 @@ func (mr *Mirror) takeStep() {
 
 func (mr *Mirror) nextToStep() (next *stream) {
 	goesBefore := func(s *stream) bool {
+		if s.shard.ToUndo() == next.shard.ToUndo() {
+			return s.nextStepNumber < next.nextStepNumber
+		}
 		if mr.steppingLeast {
 			return s.shard.ToUndo() > next.shard.ToUndo()
 		}
@@ -62,3 +90,31 @@ func (mr *Mirror) nextToStep() (next *stream) {
 	}
 	return next
 }
+
+// stepIndexes builds and clears them. While there is no room to build, it only clears, at the pace of a client's deletes.
+func (s *stream) stepIndexes() {
+	if s.shard.State().BuiltFrom != nil {
+		s.shard.PublishDelivery()
+	}
+	switch now := s.m.Now(); {
+	case s.heldForLag():
+	case s.shard.BuildingDue():
+		s.stepCosting(shard.IndexStepCost, s.shard.IndexStep)
+	case s.shard.ClearingDue() && now >= s.sweep.notBefore:
+		s.stepCosting(shard.IndexStepCost, s.shard.ClearStep)
+	}
+}
+
+// chargeStep counts what a step on indexes or their records has added to the outbox.
+func (s *stream) chargeStep(command *shardpb.Command, bytes int) {
+	if bytes == 0 || command.GetIndexStep() == nil && command.GetExpire() == nil {
+		return
+	}
+	s.mirror.Committed(s.shard.ID, s.shard.ShardState().Outbox.End, s.mirror.admission.PassForSteps().ForEntry(bytes))
+	if space := s.shard.Space(); space.Full && command.GetIndexStep() != nil {
+		s.sweep.notBefore = s.m.Now().Add(space.TimeToDelete(replica.DiskCopies * bytes))
+	}
+}
+
+// heldForLag reports whether a step that adds to the outbox must wait for the link, as a flood of writes would.
+func (s *stream) heldForLag() bool { return s.flowing() && s.mirror.admission.HoldsSteps() }

@@ -33,6 +33,8 @@ type upkeep struct {
 	// nextStep makes the step that waits for its turn (steps.go).
 	nextStep     func(entries uint32) *shardpb.Command
 	nextStepCost admission.Cost
+	// nextStepNumber is its place among all that the node has asked for.
+	nextStepNumber uint64
 	// leftOutSince is since when the region's lease has not covered the shard's term, though nobody is deposed, or zero.
 	leftOutSince machine.Instant
 	// takingOver says that the proposal which is out is a takeover.
@@ -89,6 +91,7 @@ func (s *stream) tend(standing lease.Standing) {
 		s.restartEpochBumps, s.restartSeen = standing.RestartEpochBumps, s.m.Now()
 	}
 	s.noteAfresh()
+	s.withdrawStep(standing)
 	if s.noteLeftOut(standing); s.tending || s.ended || !s.granted() {
 		return
 	}
@@ -168,6 +171,8 @@ func (s *stream) routine(standing lease.Standing) {
 		s.tick()
 	case s.shard.HandoversPending():
 		s.stepHandovers()
+	case s.shard.SettlingDue():
+		s.stepCosting(shard.IndexStepCost, s.shard.SettleStep)
 	case a.Writable() && s.shard.State().MatchFrom != nil && !s.shard.AwaitsItem():
 		s.step(shard.MatchStep)
 	case s.shard.EmptyingDue() && !s.shard.AwaitsItem():
@@ -178,8 +183,8 @@ func (s *stream) routine(standing lease.Standing) {
 			s.expire()
 		}
 		s.blankLogs()
-		if !s.tending && s.shard.IndexingDue() {
-			s.stepCosting(shard.IndexStepCost, s.shard.IndexStep)
+		if !s.tending {
+			s.stepIndexes()
 		}
 	}
 }

@@ -3,6 +3,7 @@ package reads
 import (
 	"cmp"
 
+	"tidewell.dev/homeport/internal/core/shard/apply"
 	"tidewell.dev/homeport/internal/core/shard/keyspace"
 	"tidewell.dev/homeport/internal/core/shard/numbering"
 	"tidewell.dev/homeport/internal/core/shard/ownership"
@@ -38,6 +39,7 @@ func (f *feeding) describeCreation(reset *pb.Change, at ownership.Position, e *s
 	reset.Tenants = []*pb.Tenant{{
 		Name: h.Tenant, Home: h.Home, FirstHome: h.Home, Creation: h.Creation,
 		Epoch: h.Epoch, FirstEpoch: cmp.Or(h.ReplayedEpoch, h.Epoch), Token: f.tokenOf(at, h.Tenant), Numbers: new(uint64(0)),
+		Indexes: changedIndexes(e),
 		History: []*pb.EpochChange{{Epoch: h.Epoch, Owner: h.Owner, Cause: pb.KindCreation, UnixMs: e.UnixMs}},
 	}}
 }
@@ -58,9 +60,9 @@ func (f *feeding) passSettings(e *shardpb.Entry) bool {
 		item.Kind, item.Tenant = pb.ChangeQuota, e.Tenant
 		item.Tenants = []*pb.Tenant{{Name: e.Tenant, OwnQuota: e.MaxBytes != nil, MaxBytes: e.MaxBytes}}
 	}
-	if x := changedIndex(e.Indexing); x != nil && f.wants(e.Tenant) {
+	if changed := changedIndexes(e); changed != nil && f.wants(e.Tenant) {
 		item.Kind, item.Tenant = pb.ChangeIndex, e.Tenant
-		item.Tenants = []*pb.Tenant{{Name: e.Tenant, Indexes: []*pb.Index{x}}}
+		item.Tenants = []*pb.Tenant{{Name: e.Tenant, Indexes: changed}}
 	}
 	for _, h := range e.Handovers {
 		if h.Home != h.WasHome && f.wants(h.Tenant) {
@@ -70,17 +72,19 @@ func (f *feeding) passSettings(e *shardpb.Entry) bool {
 	return len(item.Tenants) == 0 || f.give(item)
 }
 
-// changedIndex returns an index that has been defined, or only the name of one that has been dropped or has failed.
-// It returns nil for a step of building or clearing one.
-func changedIndex(change *shardpb.Indexing) *pb.Index {
+// changedIndexes returns, in order, each index that an entry defines, and only the name of each that it drops or that has
+// failed. It leaves out a step of building or clearing one.
+func changedIndexes(e *shardpb.Entry) (changed []*pb.Index) {
 	counts := func(x *shardpb.Index) bool { return x.GetName() != "" && x.Failure == "" }
-	switch was, now := change.GetWas(), change.GetNow(); {
-	case counts(now) && change.Defines:
-		return keyspace.DescribeIndex(now)
-	case counts(was) && !counts(now):
-		return &pb.Index{Name: was.Name}
+	for _, change := range apply.IndexingsOf(e) {
+		switch was, now := change.GetWas(), change.GetNow(); {
+		case counts(now) && change.Defines:
+			changed = append(changed, keyspace.DescribeIndex(now))
+		case counts(was) && !counts(now):
+			changed = append(changed, &pb.Index{Name: was.Name})
+		}
 	}
-	return nil
+	return changed
 }
 
 // giveErased tells of a write whose tenant has since been deleted.

@@ -10,6 +10,7 @@ import (
 	"tidewell.dev/homeport/internal/core/shard/schema"
 	"tidewell.dev/homeport/internal/core/storage"
 	"tidewell.dev/homeport/internal/core/storage/engine"
+	"tidewell.dev/homeport/internal/index"
 	"tidewell.dev/homeport/internal/limits"
 	"tidewell.dev/homeport/internal/release"
 	pb "tidewell.dev/homeport/proto/homeportv1"
@@ -26,6 +27,8 @@ type snapshotAsked struct {
 	tenant string
 	// index is the one that is listed, or "".
 	index string
+	// definition returns the index.Tag in the cursors. A first page has been read by the time that it is asked.
+	definition func() string
 	// after is the token for a first page, and moment is what every later page is read at.
 	after, moment string
 	scope         *pb.TenantScope
@@ -57,6 +60,10 @@ func (r *Reading) listSnapshot(q *pb.ListRequest, scope *pb.TenantScope) *pb.Res
 	cursor, _ := pb.ParseListCursor(q.Cursor)
 	asked := snapshotAsked{tenant: q.Tenant, after: q.GetAfter(), moment: cursor.Moment, scope: scope, index: q.GetIndex()}
 	asked.inOrder = true
+	asked.definition = func() string {
+		named, _ := pb.ParseListCursor(cmp.Or(q.Cursor, list.GetNext()))
+		return index.TagOf(named.Key)
+	}
 	var refusal *pb.Error
 	e := r.atMoment(asked, func(store *storage.Snapshot, shown *keyspace.Row, moment string) bool {
 		list, refusal = r.pageOfList(q, store, moment)
@@ -111,10 +118,13 @@ func momentGone() *pb.Error {
 		"the tenant has been written or taken over since that moment, which is no longer held here; begin again without it")
 }
 
-// momentOf gives each index moments of its own, since one may become ready with no write.
+// momentOf gives each definition of each index moments of its own, since one may be defined or become ready with no
+// write.
 func (r *Reading) momentOf(q snapshotAsked, token string) momentName {
 	name := r.momentName(q.tenant, token)
-	name.index = strings.Clone(q.index)
+	if q.index != "" {
+		name.index = strings.Clone(q.index + q.definition())
+	}
 	return name
 }
 

@@ -35,7 +35,7 @@ type momentName struct {
 	// interruptions is the view's. After another, the files may have been replaced.
 	interruptions uint64
 	tenant, token string
-	index         string // that is listed, or ""
+	index         string // that is listed, with the tag of its definition, or ""
 }
 
 type moment struct {

@@ -34,11 +34,13 @@ var (
 	UnfinishedIndexes = declare('K', "unfinished_indexes", Shared, ByTenant, Unlabelled, Essential)
 	// DroppedIndexes maps a tenant, 0 and an index's name to the last failover term in which this region dropped that alone.
 	DroppedIndexes = declare('N', "dropped_indexes", Regional, ByTenant, Unlabelled, Essential)
+	// IndexDecisions maps a tenant, 0, its identity, an index's name, 0 and a place in a log to an IndexDecision.
+	IndexDecisions = declare('O', "index_decisions", Shared, ByTenant, Unlabelled, Essential)
 )
 
 // AfterThirdRelease are the shared tables that release 0.3.0 lacks. A digest leaves out those that are empty, so that both
 // releases get the same.
-var AfterThirdRelease = []Table{Sequences, Indexes, IndexRows, UnfinishedIndexes}
+var AfterThirdRelease = []Table{Sequences, Indexes, IndexRows, UnfinishedIndexes, IndexDecisions}
 
 // What is kept for ever of the tenants that were deleted.
 var (

@@ -1311,8 +1311,10 @@ type Create struct {
 	// As in the request.
 	UnlessDeleted    bool `protobuf:"varint,95,opt,name=unless_deleted,json=unlessDeleted,proto3" json:"unless_deleted,omitempty"`
 	UnlessRegionAway bool `protobuf:"varint,96,opt,name=unless_region_away,json=unlessRegionAway,proto3" json:"unless_region_away,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// From feature level 5 on.
+	Indexes       *IndexRequest `protobuf:"bytes,97,opt,name=indexes,proto3" json:"indexes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Create) Reset() {
@@ -1420,6 +1422,13 @@ func (x *Create) GetUnlessRegionAway() bool {
 		return x.UnlessRegionAway
 	}
 	return false
+}
+
+func (x *Create) GetIndexes() *IndexRequest {
+	if x != nil {
+		return x.Indexes
+	}
+	return nil
 }
 
 type SetQuota struct {
@@ -3529,6 +3538,8 @@ type Entry struct {
 	// The rows of its tenant's indexes that it changes. See apply/indexes.go.
 	IndexRows *IndexRows `protobuf:"bytes,90,opt,name=index_rows,json=indexRows,proto3" json:"index_rows,omitempty"`
 	Indexing  *Indexing  `protobuf:"bytes,91,opt,name=indexing,proto3" json:"indexing,omitempty"`
+	// Of a creation, or of a KIND_INDEX that has no indexing. From feature level 5 on.
+	IndexChanges *IndexChanges `protobuf:"bytes,92,opt,name=index_changes,json=indexChanges,proto3" json:"index_changes,omitempty"`
 	// Of a write: no client made it. It deletes records whose time had come. See apply/indexes_expiry.go.
 	Expired       bool `protobuf:"varint,94,opt,name=expired,proto3" json:"expired,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -3953,6 +3964,13 @@ func (x *Entry) GetIndexRows() *IndexRows {
 func (x *Entry) GetIndexing() *Indexing {
 	if x != nil {
 		return x.Indexing
+	}
+	return nil
+}
+
+func (x *Entry) GetIndexChanges() *IndexChanges {
+	if x != nil {
+		return x.IndexChanges
 	}
 	return nil
 }
@@ -6622,8 +6640,20 @@ type State struct {
 	IndexFrom *string `protobuf:"bytes,1600,opt,name=index_from,json=indexFrom,proto3,oneof" json:"index_from,omitempty"`
 	// Some tenant has had an index that expires records.
 	ExpiresRecords bool `protobuf:"varint,1940,opt,name=expires_records,json=expiresRecords,proto3" json:"expires_records,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// From feature level 5 on. The first is as index_from, for clearing alone. The second is the name that the next build's
+	// step looks from.
+	ClearFrom *string `protobuf:"bytes,1601,opt,name=clear_from,json=clearFrom,proto3,oneof" json:"clear_from,omitempty"`
+	IndexTurn string  `protobuf:"bytes,1602,opt,name=index_turn,json=indexTurn,proto3" json:"index_turn,omitempty"`
+	// The shard has had an IndexDecision. If the second is set, tenants from that name on may have some to settle.
+	HadIndexDecisions bool    `protobuf:"varint,1603,opt,name=had_index_decisions,json=hadIndexDecisions,proto3" json:"had_index_decisions,omitempty"`
+	SettleFrom        *string `protobuf:"bytes,1604,opt,name=settle_from,json=settleFrom,proto3,oneof" json:"settle_from,omitempty"`
+	// Where the outbox ended when feature level 5 began. An index that does not say where it was defined lies before that.
+	EarlierIndexesAt uint64 `protobuf:"varint,1605,opt,name=earlier_indexes_at,json=earlierIndexesAt,proto3" json:"earlier_indexes_at,omitempty"`
+	// If set, tenants from this name on may have an index that is ready once the other region has the outbox up to there.
+	BuiltFrom     *string `protobuf:"bytes,1606,opt,name=built_from,json=builtFrom,proto3,oneof" json:"built_from,omitempty"`
+	BuiltThrough  uint64  `protobuf:"varint,1607,opt,name=built_through,json=builtThrough,proto3" json:"built_through,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *State) Reset() {
@@ -7179,6 +7209,55 @@ func (x *State) GetExpiresRecords() bool {
 		return x.ExpiresRecords
 	}
 	return false
+}
+
+func (x *State) GetClearFrom() string {
+	if x != nil && x.ClearFrom != nil {
+		return *x.ClearFrom
+	}
+	return ""
+}
+
+func (x *State) GetIndexTurn() string {
+	if x != nil {
+		return x.IndexTurn
+	}
+	return ""
+}
+
+func (x *State) GetHadIndexDecisions() bool {
+	if x != nil {
+		return x.HadIndexDecisions
+	}
+	return false
+}
+
+func (x *State) GetSettleFrom() string {
+	if x != nil && x.SettleFrom != nil {
+		return *x.SettleFrom
+	}
+	return ""
+}
+
+func (x *State) GetEarlierIndexesAt() uint64 {
+	if x != nil {
+		return x.EarlierIndexesAt
+	}
+	return 0
+}
+
+func (x *State) GetBuiltFrom() string {
+	if x != nil && x.BuiltFrom != nil {
+		return *x.BuiltFrom
+	}
+	return ""
+}
+
+func (x *State) GetBuiltThrough() uint64 {
+	if x != nil {
+		return x.BuiltThrough
+	}
+	return 0
 }
 
 // Leftover says that a deleted tenant's dictionaries were kept, since another's lost write under its name may need them.
@@ -8372,11 +8451,13 @@ func (x *Claims) GetNext() string {
 
 // SetIndex defines an index, or with no definition drops it.
 type SetIndex struct {
-	state         protoimpl.MessageState      `protogen:"open.v1"`
-	Tenant        string                      `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
-	Name          string                      `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
-	Definition    *homeportv1.IndexDefinition `protobuf:"bytes,3,opt,name=definition,proto3" json:"definition,omitempty"`
-	Step          *IndexStep                  `protobuf:"bytes,4,opt,name=step,proto3" json:"step,omitempty"`
+	state      protoimpl.MessageState      `protogen:"open.v1"`
+	Tenant     string                      `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	Name       string                      `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	Definition *homeportv1.IndexDefinition `protobuf:"bytes,3,opt,name=definition,proto3" json:"definition,omitempty"`
+	Step       *IndexStep                  `protobuf:"bytes,4,opt,name=step,proto3" json:"step,omitempty"`
+	// From feature level 5 on, this takes the place of the name, the definition and the step.
+	Request       *IndexRequest `protobuf:"bytes,5,opt,name=request,proto3" json:"request,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -8439,20 +8520,104 @@ func (x *SetIndex) GetStep() *IndexStep {
 	return nil
 }
 
+func (x *SetIndex) GetRequest() *IndexRequest {
+	if x != nil {
+		return x.Request
+	}
+	return nil
+}
+
+// IndexRequest is all that one request asks of a tenant's indexes. See apply/indexes_requests.go.
+type IndexRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// In the order of their names. One with no definition is to be dropped.
+	Asked []*homeportv1.NamedIndex `protobuf:"bytes,1,rep,name=asked,proto3" json:"asked,omitempty"`
+	// A hash of its idempotency key, or zero.
+	Key uint64 `protobuf:"fixed64,2,opt,name=key,proto3" json:"key,omitempty"`
+	// The other region cannot be reached, so it may only repeat what both regions have.
+	LinkCut       bool       `protobuf:"varint,3,opt,name=link_cut,json=linkCut,proto3" json:"link_cut,omitempty"`
+	Step          *IndexStep `protobuf:"bytes,4,opt,name=step,proto3" json:"step,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *IndexRequest) Reset() {
+	*x = IndexRequest{}
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[78]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *IndexRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*IndexRequest) ProtoMessage() {}
+
+func (x *IndexRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[78]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use IndexRequest.ProtoReflect.Descriptor instead.
+func (*IndexRequest) Descriptor() ([]byte, []int) {
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{78}
+}
+
+func (x *IndexRequest) GetAsked() []*homeportv1.NamedIndex {
+	if x != nil {
+		return x.Asked
+	}
+	return nil
+}
+
+func (x *IndexRequest) GetKey() uint64 {
+	if x != nil {
+		return x.Key
+	}
+	return 0
+}
+
+func (x *IndexRequest) GetLinkCut() bool {
+	if x != nil {
+		return x.LinkCut
+	}
+	return false
+}
+
+func (x *IndexRequest) GetStep() *IndexStep {
+	if x != nil {
+		return x.Step
+	}
+	return nil
+}
+
 // IndexStep builds or clears some of an index.
 type IndexStep struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The most that it may take.
 	Records uint32 `protobuf:"varint,1,opt,name=records,proto3" json:"records,omitempty"`
 	// Those that the leader knows to be lost: each a tenant, a zero and a key.
-	LostRecords   []string `protobuf:"bytes,2,rep,name=lost_records,json=lostRecords,proto3" json:"lost_records,omitempty"`
+	LostRecords []string `protobuf:"bytes,2,rep,name=lost_records,json=lostRecords,proto3" json:"lost_records,omitempty"`
+	// From feature level 5 on: it builds nothing, or it only settles decisions.
+	OnlyClears bool `protobuf:"varint,3,opt,name=only_clears,json=onlyClears,proto3" json:"only_clears,omitempty"`
+	Settles    bool `protobuf:"varint,4,opt,name=settles,proto3" json:"settles,omitempty"`
+	// It is part of a request, whose answer waits until it is safe.
+	Awaited       bool `protobuf:"varint,5,opt,name=awaited,proto3" json:"awaited,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *IndexStep) Reset() {
 	*x = IndexStep{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[78]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[79]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8464,7 +8629,7 @@ func (x *IndexStep) String() string {
 func (*IndexStep) ProtoMessage() {}
 
 func (x *IndexStep) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[78]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[79]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8477,7 +8642,7 @@ func (x *IndexStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexStep.ProtoReflect.Descriptor instead.
 func (*IndexStep) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{78}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{79}
 }
 
 func (x *IndexStep) GetRecords() uint32 {
@@ -8494,7 +8659,27 @@ func (x *IndexStep) GetLostRecords() []string {
 	return nil
 }
 
-// Indexes are a tenant's, in the order of their IDs.
+func (x *IndexStep) GetOnlyClears() bool {
+	if x != nil {
+		return x.OnlyClears
+	}
+	return false
+}
+
+func (x *IndexStep) GetSettles() bool {
+	if x != nil {
+		return x.Settles
+	}
+	return false
+}
+
+func (x *IndexStep) GetAwaited() bool {
+	if x != nil {
+		return x.Awaited
+	}
+	return false
+}
+
 // Expire deletes those of some records that are still due. See apply/indexes_expiry.go.
 type Expire struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -8509,7 +8694,7 @@ type Expire struct {
 
 func (x *Expire) Reset() {
 	*x = Expire{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[79]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[80]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8521,7 +8706,7 @@ func (x *Expire) String() string {
 func (*Expire) ProtoMessage() {}
 
 func (x *Expire) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[79]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[80]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8534,7 +8719,7 @@ func (x *Expire) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Expire.ProtoReflect.Descriptor instead.
 func (*Expire) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{79}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{80}
 }
 
 func (x *Expire) GetTenant() string {
@@ -8558,6 +8743,7 @@ func (x *Expire) GetUnixSeconds() int64 {
 	return 0
 }
 
+// Indexes are a tenant's, in the order of their IDs.
 type Indexes struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	All           []*Index               `protobuf:"bytes,1,rep,name=all,proto3" json:"all,omitempty"`
@@ -8567,7 +8753,7 @@ type Indexes struct {
 
 func (x *Indexes) Reset() {
 	*x = Indexes{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[80]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[81]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8579,7 +8765,7 @@ func (x *Indexes) String() string {
 func (*Indexes) ProtoMessage() {}
 
 func (x *Indexes) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[80]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[81]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8592,7 +8778,7 @@ func (x *Indexes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Indexes.ProtoReflect.Descriptor instead.
 func (*Indexes) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{80}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{81}
 }
 
 func (x *Indexes) GetAll() []*Index {
@@ -8618,14 +8804,21 @@ type Index struct {
 	// While it is clearing, the first of its rows that may be left, without its ID.
 	ClearFrom []byte `protobuf:"bytes,8,opt,name=clear_from,json=clearFrom,proto3" json:"clear_from,omitempty"`
 	// The shard's failover term when a client last defined it, or dropped it. That orders what rivals have asked.
-	AskedIn       uint64 `protobuf:"varint,10,opt,name=asked_in,json=askedIn,proto3" json:"asked_in,omitempty"`
+	// It is zero while an IndexDecision does that instead.
+	AskedIn uint64 `protobuf:"varint,10,opt,name=asked_in,json=askedIn,proto3" json:"asked_in,omitempty"`
+	// The entry that defined it, from feature level 5 on.
+	DefinedIn homeportv1.Region `protobuf:"varint,11,opt,name=defined_in,json=definedIn,proto3,enum=homeport.v1.Region" json:"defined_in,omitempty"`
+	DefinedAt uint64            `protobuf:"varint,12,opt,name=defined_at,json=definedAt,proto3" json:"defined_at,omitempty"`
+	// The step after which it covered every record, while it waits for that to be safe. Its build_from is then empty.
+	BuiltIn       homeportv1.Region `protobuf:"varint,13,opt,name=built_in,json=builtIn,proto3,enum=homeport.v1.Region" json:"built_in,omitempty"`
+	BuiltAt       uint64            `protobuf:"varint,14,opt,name=built_at,json=builtAt,proto3" json:"built_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Index) Reset() {
 	*x = Index{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[81]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[82]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8637,7 +8830,7 @@ func (x *Index) String() string {
 func (*Index) ProtoMessage() {}
 
 func (x *Index) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[81]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[82]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8650,7 +8843,7 @@ func (x *Index) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Index.ProtoReflect.Descriptor instead.
 func (*Index) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{81}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{82}
 }
 
 func (x *Index) GetId() uint32 {
@@ -8716,6 +8909,219 @@ func (x *Index) GetAskedIn() uint64 {
 	return 0
 }
 
+func (x *Index) GetDefinedIn() homeportv1.Region {
+	if x != nil {
+		return x.DefinedIn
+	}
+	return homeportv1.Region(0)
+}
+
+func (x *Index) GetDefinedAt() uint64 {
+	if x != nil {
+		return x.DefinedAt
+	}
+	return 0
+}
+
+func (x *Index) GetBuiltIn() homeportv1.Region {
+	if x != nil {
+		return x.BuiltIn
+	}
+	return homeportv1.Region(0)
+}
+
+func (x *Index) GetBuiltAt() uint64 {
+	if x != nil {
+		return x.BuiltAt
+	}
+	return 0
+}
+
+// IndexChanges is all that one request, or one step of settling, does to a tenant's indexes.
+type IndexChanges struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Each is of another ID.
+	Changes []*Indexing `protobuf:"bytes,1,rep,name=changes,proto3" json:"changes,omitempty"`
+	// Those that it adds, and those that it removes.
+	Decided []*IndexDecision `protobuf:"bytes,2,rep,name=decided,proto3" json:"decided,omitempty"`
+	Settled []*IndexDecision `protobuf:"bytes,3,rep,name=settled,proto3" json:"settled,omitempty"`
+	// As in the IndexRequest, and what tells a repeat from another use of that key.
+	Key         uint64 `protobuf:"fixed64,4,opt,name=key,proto3" json:"key,omitempty"`
+	Fingerprint uint64 `protobuf:"fixed64,5,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
+	// The request was answered without waiting for the other region, so its key is kept even if the entry is stranded.
+	AtOnce        bool `protobuf:"varint,6,opt,name=at_once,json=atOnce,proto3" json:"at_once,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *IndexChanges) Reset() {
+	*x = IndexChanges{}
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[83]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *IndexChanges) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*IndexChanges) ProtoMessage() {}
+
+func (x *IndexChanges) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[83]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use IndexChanges.ProtoReflect.Descriptor instead.
+func (*IndexChanges) Descriptor() ([]byte, []int) {
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{83}
+}
+
+func (x *IndexChanges) GetChanges() []*Indexing {
+	if x != nil {
+		return x.Changes
+	}
+	return nil
+}
+
+func (x *IndexChanges) GetDecided() []*IndexDecision {
+	if x != nil {
+		return x.Decided
+	}
+	return nil
+}
+
+func (x *IndexChanges) GetSettled() []*IndexDecision {
+	if x != nil {
+		return x.Settled
+	}
+	return nil
+}
+
+func (x *IndexChanges) GetKey() uint64 {
+	if x != nil {
+		return x.Key
+	}
+	return 0
+}
+
+func (x *IndexChanges) GetFingerprint() uint64 {
+	if x != nil {
+		return x.Fingerprint
+	}
+	return 0
+}
+
+func (x *IndexChanges) GetAtOnce() bool {
+	if x != nil {
+		return x.AtOnce
+	}
+	return false
+}
+
+// IndexDecision is a definition or a drop that a survivor made alone. See apply/indexes_decisions.go.
+type IndexDecision struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Tenant *Identity              `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	Name   string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	// Unset for a drop.
+	Definition *homeportv1.IndexDefinition `protobuf:"bytes,3,opt,name=definition,proto3" json:"definition,omitempty"`
+	// Its entry. The term and the offset order the decisions on a name.
+	Term        uint64 `protobuf:"varint,4,opt,name=term,proto3" json:"term,omitempty"`
+	Offset      uint64 `protobuf:"varint,5,opt,name=offset,proto3" json:"offset,omitempty"`
+	Incarnation uint64 `protobuf:"fixed64,6,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	// As in its IndexRequest.
+	Key           uint64 `protobuf:"fixed64,7,opt,name=key,proto3" json:"key,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *IndexDecision) Reset() {
+	*x = IndexDecision{}
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[84]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *IndexDecision) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*IndexDecision) ProtoMessage() {}
+
+func (x *IndexDecision) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[84]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use IndexDecision.ProtoReflect.Descriptor instead.
+func (*IndexDecision) Descriptor() ([]byte, []int) {
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{84}
+}
+
+func (x *IndexDecision) GetTenant() *Identity {
+	if x != nil {
+		return x.Tenant
+	}
+	return nil
+}
+
+func (x *IndexDecision) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *IndexDecision) GetDefinition() *homeportv1.IndexDefinition {
+	if x != nil {
+		return x.Definition
+	}
+	return nil
+}
+
+func (x *IndexDecision) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *IndexDecision) GetOffset() uint64 {
+	if x != nil {
+		return x.Offset
+	}
+	return 0
+}
+
+func (x *IndexDecision) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
+}
+
+func (x *IndexDecision) GetKey() uint64 {
+	if x != nil {
+		return x.Key
+	}
+	return 0
+}
+
 // Indexing is one index before and after an entry.
 type Indexing struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -8731,7 +9137,7 @@ type Indexing struct {
 
 func (x *Indexing) Reset() {
 	*x = Indexing{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[82]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[85]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8743,7 +9149,7 @@ func (x *Indexing) String() string {
 func (*Indexing) ProtoMessage() {}
 
 func (x *Indexing) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[82]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[85]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8756,7 +9162,7 @@ func (x *Indexing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Indexing.ProtoReflect.Descriptor instead.
 func (*Indexing) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{82}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{85}
 }
 
 func (x *Indexing) GetWas() *Index {
@@ -8797,7 +9203,7 @@ type IndexRows struct {
 
 func (x *IndexRows) Reset() {
 	*x = IndexRows{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[83]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[86]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8809,7 +9215,7 @@ func (x *IndexRows) String() string {
 func (*IndexRows) ProtoMessage() {}
 
 func (x *IndexRows) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[83]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[86]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8822,7 +9228,7 @@ func (x *IndexRows) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexRows.ProtoReflect.Descriptor instead.
 func (*IndexRows) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{83}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{86}
 }
 
 func (x *IndexRows) GetRemoved() []*IndexRow {
@@ -8850,7 +9256,7 @@ type IndexRow struct {
 
 func (x *IndexRow) Reset() {
 	*x = IndexRow{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[84]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[87]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8862,7 +9268,7 @@ func (x *IndexRow) String() string {
 func (*IndexRow) ProtoMessage() {}
 
 func (x *IndexRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[84]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[87]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8875,7 +9281,7 @@ func (x *IndexRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexRow.ProtoReflect.Descriptor instead.
 func (*IndexRow) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{84}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{87}
 }
 
 func (x *IndexRow) GetKey() []byte {
@@ -8903,7 +9309,7 @@ type Histories_QuotaNote struct {
 
 func (x *Histories_QuotaNote) Reset() {
 	*x = Histories_QuotaNote{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[85]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[88]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8915,7 +9321,7 @@ func (x *Histories_QuotaNote) String() string {
 func (*Histories_QuotaNote) ProtoMessage() {}
 
 func (x *Histories_QuotaNote) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[85]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[88]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9040,7 +9446,7 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\x0edocument_bytes\x18\x04 \x01(\rR\rdocumentBytes\"6\n" +
 	"\bDelivery\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x16\n" +
-	"\x06offset\x18\x02 \x01(\x04R\x06offset\"\x80\x03\n" +
+	"\x06offset\x18\x02 \x01(\x04R\x06offset\"\xb8\x03\n" +
 	"\x06Create\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12'\n" +
 	"\x04home\x18\x02 \x01(\x0e2\x13.homeport.v1.RegionR\x04home\x12#\n" +
@@ -9055,7 +9461,8 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"onOneScale\x12\x1b\n" +
 	"\bcreation\x18\xb4\x01 \x01(\x06R\bcreation\x12%\n" +
 	"\x0eunless_deleted\x18_ \x01(\bR\runlessDeleted\x12,\n" +
-	"\x12unless_region_away\x18` \x01(\bR\x10unlessRegionAway\"i\n" +
+	"\x12unless_region_away\x18` \x01(\bR\x10unlessRegionAway\x126\n" +
+	"\aindexes\x18a \x01(\v2\x1c.homeport.shard.IndexRequestR\aindexes\"i\n" +
 	"\bSetQuota\x126\n" +
 	"\arequest\x18\x01 \x01(\v2\x1c.homeport.v1.SetQuotaRequestR\arequest\x12%\n" +
 	"\x0eawait_delivery\x18\x02 \x01(\bR\rawaitDelivery\"\xb5\x02\n" +
@@ -9234,7 +9641,7 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\tLostValue\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\rR\x04size\x12\x10\n" +
-	"\x03crc\x18\x03 \x01(\aR\x03crc\"\xe4\x11\n" +
+	"\x03crc\x18\x03 \x01(\aR\x03crc\"\xa7\x12\n" +
 	"\x05Entry\x12(\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x14.homeport.shard.KindR\x04kind\x12\x17\n" +
 	"\aunix_ms\x18\x02 \x01(\x03R\x06unixMs\x12\x16\n" +
@@ -9301,7 +9708,8 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\x02by\x18? \x01(\tR\x02by\x128\n" +
 	"\n" +
 	"index_rows\x18Z \x01(\v2\x19.homeport.shard.IndexRowsR\tindexRows\x124\n" +
-	"\bindexing\x18[ \x01(\v2\x18.homeport.shard.IndexingR\bindexing\x12\x18\n" +
+	"\bindexing\x18[ \x01(\v2\x18.homeport.shard.IndexingR\bindexing\x12A\n" +
+	"\rindex_changes\x18\\ \x01(\v2\x1c.homeport.shard.IndexChangesR\findexChanges\x12\x18\n" +
 	"\aexpired\x18^ \x01(\bR\aexpiredB\f\n" +
 	"\n" +
 	"_max_bytesB\x10\n" +
@@ -9541,7 +9949,7 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\x06branch\x18\x03 \x01(\fR\x06branch\x124\n" +
 	"\tparted_at\x18\x04 \x01(\v2\x17.homeport.shard.LogEndsR\bpartedAt\"$\n" +
 	"\fSameKeyItems\x12\x14\n" +
-	"\x05items\x18\x01 \x03(\fR\x05items\"\xf4\x1a\n" +
+	"\x05items\x18\x01 \x03(\fR\x05items\"\xb9\x1d\n" +
 	"\x05State\x12?\n" +
 	"\vshard_state\x18\x01 \x01(\v2\x1e.homeport.ownership.ShardStateR\n" +
 	"shardState\x12#\n" +
@@ -9638,12 +10046,26 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\x05level\x18\xe3\a \x01(\rR\x05level\x12#\n" +
 	"\n" +
 	"index_from\x18\xc0\f \x01(\tH\x04R\tindexFrom\x88\x01\x01\x12(\n" +
-	"\x0fexpires_records\x18\x94\x0f \x01(\bR\x0eexpiresRecordsB\x14\n" +
+	"\x0fexpires_records\x18\x94\x0f \x01(\bR\x0eexpiresRecords\x12#\n" +
+	"\n" +
+	"clear_from\x18\xc1\f \x01(\tH\x05R\tclearFrom\x88\x01\x01\x12\x1e\n" +
+	"\n" +
+	"index_turn\x18\xc2\f \x01(\tR\tindexTurn\x12/\n" +
+	"\x13had_index_decisions\x18\xc3\f \x01(\bR\x11hadIndexDecisions\x12%\n" +
+	"\vsettle_from\x18\xc4\f \x01(\tH\x06R\n" +
+	"settleFrom\x88\x01\x01\x12-\n" +
+	"\x12earlier_indexes_at\x18\xc5\f \x01(\x04R\x10earlierIndexesAt\x12#\n" +
+	"\n" +
+	"built_from\x18\xc6\f \x01(\tH\aR\tbuiltFrom\x88\x01\x01\x12$\n" +
+	"\rbuilt_through\x18\xc7\f \x01(\x04R\fbuiltThroughB\x14\n" +
 	"\x12_review_watches_atB\r\n" +
 	"\v_match_fromB\x1e\n" +
 	"\x1c_delivered_before_abandoningB\r\n" +
 	"\v_raise_fromB\r\n" +
-	"\v_index_from\"U\n" +
+	"\v_index_fromB\r\n" +
+	"\v_clear_fromB\x0e\n" +
+	"\f_settle_fromB\r\n" +
+	"\v_built_from\"U\n" +
 	"\bLeftover\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x121\n" +
 	"\adropped\x18\x02 \x01(\v2\x17.homeport.shard.LogEndsR\adropped\"\\\n" +
@@ -9745,23 +10167,33 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\x04from\x18\x02 \x01(\tH\x00R\x04from\x88\x01\x01\x12\x17\n" +
 	"\x04next\x18\x03 \x01(\tH\x01R\x04next\x88\x01\x01B\a\n" +
 	"\x05_fromB\a\n" +
-	"\x05_next\"\xa3\x01\n" +
+	"\x05_next\"\xdb\x01\n" +
 	"\bSetIndex\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12<\n" +
 	"\n" +
 	"definition\x18\x03 \x01(\v2\x1c.homeport.v1.IndexDefinitionR\n" +
 	"definition\x12-\n" +
-	"\x04step\x18\x04 \x01(\v2\x19.homeport.shard.IndexStepR\x04step\"H\n" +
+	"\x04step\x18\x04 \x01(\v2\x19.homeport.shard.IndexStepR\x04step\x126\n" +
+	"\arequest\x18\x05 \x01(\v2\x1c.homeport.shard.IndexRequestR\arequest\"\x99\x01\n" +
+	"\fIndexRequest\x12-\n" +
+	"\x05asked\x18\x01 \x03(\v2\x17.homeport.v1.NamedIndexR\x05asked\x12\x10\n" +
+	"\x03key\x18\x02 \x01(\x06R\x03key\x12\x19\n" +
+	"\blink_cut\x18\x03 \x01(\bR\alinkCut\x12-\n" +
+	"\x04step\x18\x04 \x01(\v2\x19.homeport.shard.IndexStepR\x04step\"\x9d\x01\n" +
 	"\tIndexStep\x12\x18\n" +
 	"\arecords\x18\x01 \x01(\rR\arecords\x12!\n" +
-	"\flost_records\x18\x02 \x03(\tR\vlostRecords\"q\n" +
+	"\flost_records\x18\x02 \x03(\tR\vlostRecords\x12\x1f\n" +
+	"\vonly_clears\x18\x03 \x01(\bR\n" +
+	"onlyClears\x12\x18\n" +
+	"\asettles\x18\x04 \x01(\bR\asettles\x12\x18\n" +
+	"\aawaited\x18\x05 \x01(\bR\aawaited\"q\n" +
 	"\x06Expire\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12,\n" +
 	"\x04rows\x18\x02 \x03(\v2\x18.homeport.shard.IndexRowR\x04rows\x12!\n" +
 	"\funix_seconds\x18\x03 \x01(\x03R\vunixSeconds\"2\n" +
 	"\aIndexes\x12'\n" +
-	"\x03all\x18\x01 \x03(\v2\x15.homeport.shard.IndexR\x03all\"\xb3\x02\n" +
+	"\x03all\x18\x01 \x03(\v2\x15.homeport.shard.IndexR\x03all\"\xd1\x03\n" +
 	"\x05Index\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12<\n" +
@@ -9777,9 +10209,32 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\n" +
 	"clear_from\x18\b \x01(\fR\tclearFrom\x12\x19\n" +
 	"\basked_in\x18\n" +
-	" \x01(\x04R\aaskedInB\r\n" +
+	" \x01(\x04R\aaskedIn\x122\n" +
+	"\n" +
+	"defined_in\x18\v \x01(\x0e2\x13.homeport.v1.RegionR\tdefinedIn\x12\x1d\n" +
+	"\n" +
+	"defined_at\x18\f \x01(\x04R\tdefinedAt\x12.\n" +
+	"\bbuilt_in\x18\r \x01(\x0e2\x13.homeport.v1.RegionR\abuiltIn\x12\x19\n" +
+	"\bbuilt_at\x18\x0e \x01(\x04R\abuiltAtB\r\n" +
 	"\v_build_fromJ\x04\b\t\x10\n" +
-	"\"\x8c\x01\n" +
+	"\"\x81\x02\n" +
+	"\fIndexChanges\x122\n" +
+	"\achanges\x18\x01 \x03(\v2\x18.homeport.shard.IndexingR\achanges\x127\n" +
+	"\adecided\x18\x02 \x03(\v2\x1d.homeport.shard.IndexDecisionR\adecided\x127\n" +
+	"\asettled\x18\x03 \x03(\v2\x1d.homeport.shard.IndexDecisionR\asettled\x12\x10\n" +
+	"\x03key\x18\x04 \x01(\x06R\x03key\x12 \n" +
+	"\vfingerprint\x18\x05 \x01(\x06R\vfingerprint\x12\x17\n" +
+	"\aat_once\x18\x06 \x01(\bR\x06atOnce\"\xf3\x01\n" +
+	"\rIndexDecision\x120\n" +
+	"\x06tenant\x18\x01 \x01(\v2\x18.homeport.shard.IdentityR\x06tenant\x12\x12\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\x12<\n" +
+	"\n" +
+	"definition\x18\x03 \x01(\v2\x1c.homeport.v1.IndexDefinitionR\n" +
+	"definition\x12\x12\n" +
+	"\x04term\x18\x04 \x01(\x04R\x04term\x12\x16\n" +
+	"\x06offset\x18\x05 \x01(\x04R\x06offset\x12 \n" +
+	"\vincarnation\x18\x06 \x01(\x06R\vincarnation\x12\x10\n" +
+	"\x03key\x18\a \x01(\x06R\x03key\"\x8c\x01\n" +
 	"\bIndexing\x12'\n" +
 	"\x03was\x18\x01 \x01(\v2\x15.homeport.shard.IndexR\x03was\x12'\n" +
 	"\x03now\x18\x02 \x01(\v2\x15.homeport.shard.IndexR\x03now\x12\x18\n" +
@@ -9830,7 +10285,7 @@ func file_internal_core_shard_shardpb_shard_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_core_shard_shardpb_shard_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_core_shard_shardpb_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 86)
+var file_internal_core_shard_shardpb_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 89)
 var file_internal_core_shard_shardpb_shard_proto_goTypes = []any{
 	(Kind)(0),                          // 0: homeport.shard.Kind
 	(Purge_Stage)(0),                   // 1: homeport.shard.Purge.Stage
@@ -9912,32 +10367,36 @@ var file_internal_core_shard_shardpb_shard_proto_goTypes = []any{
 	(*ClaimRule)(nil),                  // 77: homeport.shard.ClaimRule
 	(*Claims)(nil),                     // 78: homeport.shard.Claims
 	(*SetIndex)(nil),                   // 79: homeport.shard.SetIndex
-	(*IndexStep)(nil),                  // 80: homeport.shard.IndexStep
-	(*Expire)(nil),                     // 81: homeport.shard.Expire
-	(*Indexes)(nil),                    // 82: homeport.shard.Indexes
-	(*Index)(nil),                      // 83: homeport.shard.Index
-	(*Indexing)(nil),                   // 84: homeport.shard.Indexing
-	(*IndexRows)(nil),                  // 85: homeport.shard.IndexRows
-	(*IndexRow)(nil),                   // 86: homeport.shard.IndexRow
-	(*Histories_QuotaNote)(nil),        // 87: homeport.shard.Histories.QuotaNote
-	(*homeportv1.CommitRequest)(nil),   // 88: homeport.v1.CommitRequest
-	(*homeportv1.DeletionStep)(nil),    // 89: homeport.v1.DeletionStep
-	(*homeportv1.TenantScope)(nil),     // 90: homeport.v1.TenantScope
-	(homeportv1.Region)(0),             // 91: homeport.v1.Region
-	(*homeportv1.SetQuotaRequest)(nil), // 92: homeport.v1.SetQuotaRequest
-	(*homeportv1.ResolveRequest)(nil),  // 93: homeport.v1.ResolveRequest
-	(*homeportv1.ReplayStep)(nil),      // 94: homeport.v1.ReplayStep
-	(*ownership.ShardState)(nil),       // 95: homeport.ownership.ShardState
-	(*homeportv1.Tenant)(nil),          // 96: homeport.v1.Tenant
-	(*homeportv1.Op)(nil),              // 97: homeport.v1.Op
-	(*homeportv1.LossWindow)(nil),      // 98: homeport.v1.LossWindow
-	(*homeportv1.Seqs)(nil),            // 99: homeport.v1.Seqs
-	(homeportv1.StrandedState)(0),      // 100: homeport.v1.StrandedState
-	(*homeportv1.Loss)(nil),            // 101: homeport.v1.Loss
-	(*homeportv1.IndexDefinition)(nil), // 102: homeport.v1.IndexDefinition
+	(*IndexRequest)(nil),               // 80: homeport.shard.IndexRequest
+	(*IndexStep)(nil),                  // 81: homeport.shard.IndexStep
+	(*Expire)(nil),                     // 82: homeport.shard.Expire
+	(*Indexes)(nil),                    // 83: homeport.shard.Indexes
+	(*Index)(nil),                      // 84: homeport.shard.Index
+	(*IndexChanges)(nil),               // 85: homeport.shard.IndexChanges
+	(*IndexDecision)(nil),              // 86: homeport.shard.IndexDecision
+	(*Indexing)(nil),                   // 87: homeport.shard.Indexing
+	(*IndexRows)(nil),                  // 88: homeport.shard.IndexRows
+	(*IndexRow)(nil),                   // 89: homeport.shard.IndexRow
+	(*Histories_QuotaNote)(nil),        // 90: homeport.shard.Histories.QuotaNote
+	(*homeportv1.CommitRequest)(nil),   // 91: homeport.v1.CommitRequest
+	(*homeportv1.DeletionStep)(nil),    // 92: homeport.v1.DeletionStep
+	(*homeportv1.TenantScope)(nil),     // 93: homeport.v1.TenantScope
+	(homeportv1.Region)(0),             // 94: homeport.v1.Region
+	(*homeportv1.SetQuotaRequest)(nil), // 95: homeport.v1.SetQuotaRequest
+	(*homeportv1.ResolveRequest)(nil),  // 96: homeport.v1.ResolveRequest
+	(*homeportv1.ReplayStep)(nil),      // 97: homeport.v1.ReplayStep
+	(*ownership.ShardState)(nil),       // 98: homeport.ownership.ShardState
+	(*homeportv1.Tenant)(nil),          // 99: homeport.v1.Tenant
+	(*homeportv1.Op)(nil),              // 100: homeport.v1.Op
+	(*homeportv1.LossWindow)(nil),      // 101: homeport.v1.LossWindow
+	(*homeportv1.Seqs)(nil),            // 102: homeport.v1.Seqs
+	(homeportv1.StrandedState)(0),      // 103: homeport.v1.StrandedState
+	(*homeportv1.Loss)(nil),            // 104: homeport.v1.Loss
+	(*homeportv1.IndexDefinition)(nil), // 105: homeport.v1.IndexDefinition
+	(*homeportv1.NamedIndex)(nil),      // 106: homeport.v1.NamedIndex
 }
 var file_internal_core_shard_shardpb_shard_proto_depIdxs = []int32{
-	88,  // 0: homeport.shard.Command.commit:type_name -> homeport.v1.CommitRequest
+	91,  // 0: homeport.shard.Command.commit:type_name -> homeport.v1.CommitRequest
 	11,  // 1: homeport.shard.Command.batch:type_name -> homeport.shard.Batch
 	6,   // 2: homeport.shard.Command.create:type_name -> homeport.shard.Create
 	8,   // 3: homeport.shard.Command.move:type_name -> homeport.shard.Move
@@ -9955,11 +10414,11 @@ var file_internal_core_shard_shardpb_shard_proto_depIdxs = []int32{
 	75,  // 15: homeport.shard.Command.clear_losses:type_name -> homeport.shard.ClearLosses
 	7,   // 16: homeport.shard.Command.set_quota:type_name -> homeport.shard.SetQuota
 	79,  // 17: homeport.shard.Command.set_index:type_name -> homeport.shard.SetIndex
-	80,  // 18: homeport.shard.Command.index_step:type_name -> homeport.shard.IndexStep
-	81,  // 19: homeport.shard.Command.expire:type_name -> homeport.shard.Expire
+	81,  // 18: homeport.shard.Command.index_step:type_name -> homeport.shard.IndexStep
+	82,  // 19: homeport.shard.Command.expire:type_name -> homeport.shard.Expire
 	23,  // 20: homeport.shard.Command.match_step:type_name -> homeport.shard.Step
 	23,  // 21: homeport.shard.Command.empty_step:type_name -> homeport.shard.Step
-	89,  // 22: homeport.shard.Command.condemn:type_name -> homeport.v1.DeletionStep
+	92,  // 22: homeport.shard.Command.condemn:type_name -> homeport.v1.DeletionStep
 	37,  // 23: homeport.shard.Command.purge_step:type_name -> homeport.shard.PurgeStep
 	23,  // 24: homeport.shard.Command.blank_step:type_name -> homeport.shard.Step
 	26,  // 25: homeport.shard.Command.rescue:type_name -> homeport.shard.Rescue
@@ -9976,152 +10435,164 @@ var file_internal_core_shard_shardpb_shard_proto_depIdxs = []int32{
 	76,  // 36: homeport.shard.Command.offered:type_name -> homeport.shard.TenantDictionary
 	5,   // 37: homeport.shard.Command.delivery:type_name -> homeport.shard.Delivery
 	4,   // 38: homeport.shard.Command.lost:type_name -> homeport.shard.LostRecord
-	90,  // 39: homeport.shard.Command.scope:type_name -> homeport.v1.TenantScope
-	90,  // 40: homeport.shard.Command.proposed_for:type_name -> homeport.v1.TenantScope
+	93,  // 39: homeport.shard.Command.scope:type_name -> homeport.v1.TenantScope
+	93,  // 40: homeport.shard.Command.proposed_for:type_name -> homeport.v1.TenantScope
 	3,   // 41: homeport.shard.Command.time_passed:type_name -> homeport.shard.TimePassed
-	91,  // 42: homeport.shard.Create.home:type_name -> homeport.v1.Region
-	92,  // 43: homeport.shard.SetQuota.request:type_name -> homeport.v1.SetQuotaRequest
-	91,  // 44: homeport.shard.Move.to:type_name -> homeport.v1.Region
-	93,  // 45: homeport.shard.Resolve.request:type_name -> homeport.v1.ResolveRequest
-	94,  // 46: homeport.shard.ReplayClean.step:type_name -> homeport.v1.ReplayStep
-	91,  // 47: homeport.shard.Batch.origin:type_name -> homeport.v1.Region
-	14,  // 48: homeport.shard.Tick.backlog:type_name -> homeport.shard.Backlog
-	15,  // 49: homeport.shard.Backlog.parts:type_name -> homeport.shard.BacklogPart
-	95,  // 50: homeport.shard.Reconcile.peer_shard:type_name -> homeport.ownership.ShardState
-	17,  // 51: homeport.shard.Reconcile.peer_standing:type_name -> homeport.shard.PeerStanding
-	18,  // 52: homeport.shard.Reconcile.word:type_name -> homeport.shard.Word
-	96,  // 53: homeport.shard.Histories.tenants:type_name -> homeport.v1.Tenant
-	87,  // 54: homeport.shard.Histories.quota_notes:type_name -> homeport.shard.Histories.QuotaNote
-	18,  // 55: homeport.shard.KeepFork.word:type_name -> homeport.shard.Word
-	18,  // 56: homeport.shard.Vouch.word:type_name -> homeport.shard.Word
-	18,  // 57: homeport.shard.Takeover.word:type_name -> homeport.shard.Word
-	32,  // 58: homeport.shard.Salvage.entries:type_name -> homeport.shard.Entry
-	91,  // 59: homeport.shard.Salvage.origin:type_name -> homeport.v1.Region
-	64,  // 60: homeport.shard.Salvage.parted_at:type_name -> homeport.shard.LogEnds
-	54,  // 61: homeport.shard.Rescue.items:type_name -> homeport.shard.Item
-	54,  // 62: homeport.shard.Rescue.decisions:type_name -> homeport.shard.Item
-	54,  // 63: homeport.shard.Rescue.deferred:type_name -> homeport.shard.Item
-	61,  // 64: homeport.shard.Seed.state:type_name -> homeport.shard.State
-	31,  // 65: homeport.shard.Seed.lost:type_name -> homeport.shard.LostValue
-	31,  // 66: homeport.shard.SetAside.items:type_name -> homeport.shard.LostValue
-	52,  // 67: homeport.shard.Lacking.decided:type_name -> homeport.shard.Resolution
-	0,   // 68: homeport.shard.Entry.kind:type_name -> homeport.shard.Kind
-	97,  // 69: homeport.shard.Entry.ops:type_name -> homeport.v1.Op
-	50,  // 70: homeport.shard.Entry.undo:type_name -> homeport.shard.Undo
-	91,  // 71: homeport.shard.Entry.first_home:type_name -> homeport.v1.Region
-	51,  // 72: homeport.shard.Entry.handovers:type_name -> homeport.shard.Handover
-	52,  // 73: homeport.shard.Entry.resolutions:type_name -> homeport.shard.Resolution
-	98,  // 74: homeport.shard.Entry.loss:type_name -> homeport.v1.LossWindow
-	39,  // 75: homeport.shard.Entry.asked:type_name -> homeport.shard.Asked
-	44,  // 76: homeport.shard.Entry.marks:type_name -> homeport.shard.MarkChange
-	41,  // 77: homeport.shard.Entry.numbers:type_name -> homeport.shard.NumbersChange
-	54,  // 78: homeport.shard.Entry.rescued:type_name -> homeport.shard.Item
-	45,  // 79: homeport.shard.Entry.piece_of:type_name -> homeport.shard.KeyedRequest
-	64,  // 80: homeport.shard.Entry.keys_through:type_name -> homeport.shard.LogEnds
-	64,  // 81: homeport.shard.Entry.keys_unguarded:type_name -> homeport.shard.LogEnds
-	34,  // 82: homeport.shard.Entry.removal:type_name -> homeport.shard.Removal
-	46,  // 83: homeport.shard.Entry.settings:type_name -> homeport.shard.Setting
-	54,  // 84: homeport.shard.Entry.decisions:type_name -> homeport.shard.Item
-	71,  // 85: homeport.shard.Entry.order:type_name -> homeport.shard.OrderRecord
-	54,  // 86: homeport.shard.Entry.deferred:type_name -> homeport.shard.Item
-	77,  // 87: homeport.shard.Entry.claim_rule:type_name -> homeport.shard.ClaimRule
-	78,  // 88: homeport.shard.Entry.claims:type_name -> homeport.shard.Claims
-	85,  // 89: homeport.shard.Entry.index_rows:type_name -> homeport.shard.IndexRows
-	84,  // 90: homeport.shard.Entry.indexing:type_name -> homeport.shard.Indexing
-	91,  // 91: homeport.shard.Identity.first_home:type_name -> homeport.v1.Region
-	33,  // 92: homeport.shard.Removal.condemned:type_name -> homeport.shard.Identity
-	35,  // 93: homeport.shard.Removal.was:type_name -> homeport.shard.Deletion
-	35,  // 94: homeport.shard.Removal.now:type_name -> homeport.shard.Deletion
-	91,  // 95: homeport.shard.Deletion.origin:type_name -> homeport.v1.Region
-	64,  // 96: homeport.shard.Deletion.through:type_name -> homeport.shard.LogEnds
-	1,   // 97: homeport.shard.Purge.stage:type_name -> homeport.shard.Purge.Stage
-	33,  // 98: homeport.shard.Purge.only:type_name -> homeport.shard.Identity
-	23,  // 99: homeport.shard.PurgeStep.step:type_name -> homeport.shard.Step
-	64,  // 100: homeport.shard.LogPurge.through:type_name -> homeport.shard.LogEnds
-	91,  // 101: homeport.shard.Numbers.last_origin:type_name -> homeport.v1.Region
-	99,  // 102: homeport.shard.Numbers.undone:type_name -> homeport.v1.Seqs
-	40,  // 103: homeport.shard.NumbersChange.was:type_name -> homeport.shard.Numbers
-	40,  // 104: homeport.shard.NumbersChange.now:type_name -> homeport.shard.Numbers
-	42,  // 105: homeport.shard.NumbersChange.counts:type_name -> homeport.shard.CountChange
-	43,  // 106: homeport.shard.MarkChange.was:type_name -> homeport.shard.Mark
-	43,  // 107: homeport.shard.MarkChange.now:type_name -> homeport.shard.Mark
-	0,   // 108: homeport.shard.Setting.kind:type_name -> homeport.shard.Kind
-	47,  // 109: homeport.shard.Setting.decision:type_name -> homeport.shard.Decision
-	47,  // 110: homeport.shard.Setting.was:type_name -> homeport.shard.Decision
-	91,  // 111: homeport.shard.Decision.origin:type_name -> homeport.v1.Region
-	47,  // 112: homeport.shard.Decision.again:type_name -> homeport.shard.Decision
-	91,  // 113: homeport.shard.Decision.first_home:type_name -> homeport.v1.Region
-	91,  // 114: homeport.shard.Decision.home:type_name -> homeport.v1.Region
-	47,  // 115: homeport.shard.Decision.earlier:type_name -> homeport.shard.Decision
-	49,  // 116: homeport.shard.KeyList.stranded:type_name -> homeport.shard.FirstStranded
-	64,  // 117: homeport.shard.KeyList.through:type_name -> homeport.shard.LogEnds
-	64,  // 118: homeport.shard.KeyList.shared:type_name -> homeport.shard.LogEnds
-	91,  // 119: homeport.shard.Undo.last_origin:type_name -> homeport.v1.Region
-	91,  // 120: homeport.shard.Handover.home:type_name -> homeport.v1.Region
-	91,  // 121: homeport.shard.Handover.owner:type_name -> homeport.v1.Region
-	91,  // 122: homeport.shard.Handover.was_home:type_name -> homeport.v1.Region
-	91,  // 123: homeport.shard.Handover.was_owner:type_name -> homeport.v1.Region
-	100, // 124: homeport.shard.Resolution.state:type_name -> homeport.v1.StrandedState
-	53,  // 125: homeport.shard.Resolution.beneath:type_name -> homeport.shard.Beneath
-	32,  // 126: homeport.shard.Item.write:type_name -> homeport.shard.Entry
-	91,  // 127: homeport.shard.Item.origin:type_name -> homeport.v1.Region
-	100, // 128: homeport.shard.Item.state:type_name -> homeport.v1.StrandedState
-	53,  // 129: homeport.shard.Item.beneath:type_name -> homeport.shard.Beneath
-	95,  // 130: homeport.shard.Item.known:type_name -> homeport.ownership.ShardState
-	48,  // 131: homeport.shard.Item.keys:type_name -> homeport.shard.KeyList
-	91,  // 132: homeport.shard.Item.first_home:type_name -> homeport.v1.Region
-	55,  // 133: homeport.shard.Item.diverged:type_name -> homeport.shard.Diverged
-	100, // 134: homeport.shard.ItemOutline.state:type_name -> homeport.v1.StrandedState
-	58,  // 135: homeport.shard.Watch.periods:type_name -> homeport.shard.WatchPeriod
-	59,  // 136: homeport.shard.Watch.forks:type_name -> homeport.shard.Fork
-	64,  // 137: homeport.shard.Fork.parted_at:type_name -> homeport.shard.LogEnds
-	95,  // 138: homeport.shard.State.shard_state:type_name -> homeport.ownership.ShardState
-	70,  // 139: homeport.shard.State.takeovers:type_name -> homeport.shard.TakeoverRecord
-	71,  // 140: homeport.shard.State.orders:type_name -> homeport.shard.OrderRecord
-	71,  // 141: homeport.shard.State.peer_orders:type_name -> homeport.shard.OrderRecord
-	73,  // 142: homeport.shard.State.losses:type_name -> homeport.shard.LossRecord
-	72,  // 143: homeport.shard.State.milestones:type_name -> homeport.shard.Milestone
-	69,  // 144: homeport.shard.State.held_generations:type_name -> homeport.shard.HeldGenerations
-	68,  // 145: homeport.shard.State.generation_ends:type_name -> homeport.shard.GenerationEnd
-	64,  // 146: homeport.shard.State.keys_due:type_name -> homeport.shard.LogEnds
-	64,  // 147: homeport.shard.State.keys_expiring:type_name -> homeport.shard.LogEnds
-	64,  // 148: homeport.shard.State.keys_expired:type_name -> homeport.shard.LogEnds
-	65,  // 149: homeport.shard.State.outbox_keys:type_name -> homeport.shard.KeyAges
-	65,  // 150: homeport.shard.State.inbox_keys:type_name -> homeport.shard.KeyAges
-	64,  // 151: homeport.shard.State.keys_unguarded:type_name -> homeport.shard.LogEnds
-	66,  // 152: homeport.shard.State.key_doubts:type_name -> homeport.shard.KeyDoubts
-	36,  // 153: homeport.shard.State.purges:type_name -> homeport.shard.Purge
-	38,  // 154: homeport.shard.State.log_purges:type_name -> homeport.shard.LogPurge
-	38,  // 155: homeport.shard.State.logs_purged:type_name -> homeport.shard.LogPurge
-	38,  // 156: homeport.shard.State.blanking:type_name -> homeport.shard.LogPurge
-	64,  // 157: homeport.shard.State.blanked:type_name -> homeport.shard.LogEnds
-	98,  // 158: homeport.shard.State.loss:type_name -> homeport.v1.LossWindow
-	14,  // 159: homeport.shard.State.backlog:type_name -> homeport.shard.Backlog
-	63,  // 160: homeport.shard.State.replay:type_name -> homeport.shard.Replay
-	25,  // 161: homeport.shard.State.lost_entries:type_name -> homeport.shard.LostEntries
-	62,  // 162: homeport.shard.State.leftovers:type_name -> homeport.shard.Leftover
-	64,  // 163: homeport.shard.Leftover.dropped:type_name -> homeport.shard.LogEnds
-	67,  // 164: homeport.shard.KeyAges.brackets:type_name -> homeport.shard.KeyBracket
-	64,  // 165: homeport.shard.KeyDoubts.through:type_name -> homeport.shard.LogEnds
-	64,  // 166: homeport.shard.GenerationEnd.logs:type_name -> homeport.shard.LogEnds
-	98,  // 167: homeport.shard.TakeoverRecord.loss:type_name -> homeport.v1.LossWindow
-	77,  // 168: homeport.shard.TakeoverRecord.claim_rule:type_name -> homeport.shard.ClaimRule
-	101, // 169: homeport.shard.LossRecord.loss:type_name -> homeport.v1.Loss
-	73,  // 170: homeport.shard.Losses.records:type_name -> homeport.shard.LossRecord
-	102, // 171: homeport.shard.SetIndex.definition:type_name -> homeport.v1.IndexDefinition
-	80,  // 172: homeport.shard.SetIndex.step:type_name -> homeport.shard.IndexStep
-	86,  // 173: homeport.shard.Expire.rows:type_name -> homeport.shard.IndexRow
-	83,  // 174: homeport.shard.Indexes.all:type_name -> homeport.shard.Index
-	102, // 175: homeport.shard.Index.definition:type_name -> homeport.v1.IndexDefinition
-	83,  // 176: homeport.shard.Indexing.was:type_name -> homeport.shard.Index
-	83,  // 177: homeport.shard.Indexing.now:type_name -> homeport.shard.Index
-	86,  // 178: homeport.shard.IndexRows.removed:type_name -> homeport.shard.IndexRow
-	86,  // 179: homeport.shard.IndexRows.added:type_name -> homeport.shard.IndexRow
-	180, // [180:180] is the sub-list for method output_type
-	180, // [180:180] is the sub-list for method input_type
-	180, // [180:180] is the sub-list for extension type_name
-	180, // [180:180] is the sub-list for extension extendee
-	0,   // [0:180] is the sub-list for field type_name
+	94,  // 42: homeport.shard.Create.home:type_name -> homeport.v1.Region
+	80,  // 43: homeport.shard.Create.indexes:type_name -> homeport.shard.IndexRequest
+	95,  // 44: homeport.shard.SetQuota.request:type_name -> homeport.v1.SetQuotaRequest
+	94,  // 45: homeport.shard.Move.to:type_name -> homeport.v1.Region
+	96,  // 46: homeport.shard.Resolve.request:type_name -> homeport.v1.ResolveRequest
+	97,  // 47: homeport.shard.ReplayClean.step:type_name -> homeport.v1.ReplayStep
+	94,  // 48: homeport.shard.Batch.origin:type_name -> homeport.v1.Region
+	14,  // 49: homeport.shard.Tick.backlog:type_name -> homeport.shard.Backlog
+	15,  // 50: homeport.shard.Backlog.parts:type_name -> homeport.shard.BacklogPart
+	98,  // 51: homeport.shard.Reconcile.peer_shard:type_name -> homeport.ownership.ShardState
+	17,  // 52: homeport.shard.Reconcile.peer_standing:type_name -> homeport.shard.PeerStanding
+	18,  // 53: homeport.shard.Reconcile.word:type_name -> homeport.shard.Word
+	99,  // 54: homeport.shard.Histories.tenants:type_name -> homeport.v1.Tenant
+	90,  // 55: homeport.shard.Histories.quota_notes:type_name -> homeport.shard.Histories.QuotaNote
+	18,  // 56: homeport.shard.KeepFork.word:type_name -> homeport.shard.Word
+	18,  // 57: homeport.shard.Vouch.word:type_name -> homeport.shard.Word
+	18,  // 58: homeport.shard.Takeover.word:type_name -> homeport.shard.Word
+	32,  // 59: homeport.shard.Salvage.entries:type_name -> homeport.shard.Entry
+	94,  // 60: homeport.shard.Salvage.origin:type_name -> homeport.v1.Region
+	64,  // 61: homeport.shard.Salvage.parted_at:type_name -> homeport.shard.LogEnds
+	54,  // 62: homeport.shard.Rescue.items:type_name -> homeport.shard.Item
+	54,  // 63: homeport.shard.Rescue.decisions:type_name -> homeport.shard.Item
+	54,  // 64: homeport.shard.Rescue.deferred:type_name -> homeport.shard.Item
+	61,  // 65: homeport.shard.Seed.state:type_name -> homeport.shard.State
+	31,  // 66: homeport.shard.Seed.lost:type_name -> homeport.shard.LostValue
+	31,  // 67: homeport.shard.SetAside.items:type_name -> homeport.shard.LostValue
+	52,  // 68: homeport.shard.Lacking.decided:type_name -> homeport.shard.Resolution
+	0,   // 69: homeport.shard.Entry.kind:type_name -> homeport.shard.Kind
+	100, // 70: homeport.shard.Entry.ops:type_name -> homeport.v1.Op
+	50,  // 71: homeport.shard.Entry.undo:type_name -> homeport.shard.Undo
+	94,  // 72: homeport.shard.Entry.first_home:type_name -> homeport.v1.Region
+	51,  // 73: homeport.shard.Entry.handovers:type_name -> homeport.shard.Handover
+	52,  // 74: homeport.shard.Entry.resolutions:type_name -> homeport.shard.Resolution
+	101, // 75: homeport.shard.Entry.loss:type_name -> homeport.v1.LossWindow
+	39,  // 76: homeport.shard.Entry.asked:type_name -> homeport.shard.Asked
+	44,  // 77: homeport.shard.Entry.marks:type_name -> homeport.shard.MarkChange
+	41,  // 78: homeport.shard.Entry.numbers:type_name -> homeport.shard.NumbersChange
+	54,  // 79: homeport.shard.Entry.rescued:type_name -> homeport.shard.Item
+	45,  // 80: homeport.shard.Entry.piece_of:type_name -> homeport.shard.KeyedRequest
+	64,  // 81: homeport.shard.Entry.keys_through:type_name -> homeport.shard.LogEnds
+	64,  // 82: homeport.shard.Entry.keys_unguarded:type_name -> homeport.shard.LogEnds
+	34,  // 83: homeport.shard.Entry.removal:type_name -> homeport.shard.Removal
+	46,  // 84: homeport.shard.Entry.settings:type_name -> homeport.shard.Setting
+	54,  // 85: homeport.shard.Entry.decisions:type_name -> homeport.shard.Item
+	71,  // 86: homeport.shard.Entry.order:type_name -> homeport.shard.OrderRecord
+	54,  // 87: homeport.shard.Entry.deferred:type_name -> homeport.shard.Item
+	77,  // 88: homeport.shard.Entry.claim_rule:type_name -> homeport.shard.ClaimRule
+	78,  // 89: homeport.shard.Entry.claims:type_name -> homeport.shard.Claims
+	88,  // 90: homeport.shard.Entry.index_rows:type_name -> homeport.shard.IndexRows
+	87,  // 91: homeport.shard.Entry.indexing:type_name -> homeport.shard.Indexing
+	85,  // 92: homeport.shard.Entry.index_changes:type_name -> homeport.shard.IndexChanges
+	94,  // 93: homeport.shard.Identity.first_home:type_name -> homeport.v1.Region
+	33,  // 94: homeport.shard.Removal.condemned:type_name -> homeport.shard.Identity
+	35,  // 95: homeport.shard.Removal.was:type_name -> homeport.shard.Deletion
+	35,  // 96: homeport.shard.Removal.now:type_name -> homeport.shard.Deletion
+	94,  // 97: homeport.shard.Deletion.origin:type_name -> homeport.v1.Region
+	64,  // 98: homeport.shard.Deletion.through:type_name -> homeport.shard.LogEnds
+	1,   // 99: homeport.shard.Purge.stage:type_name -> homeport.shard.Purge.Stage
+	33,  // 100: homeport.shard.Purge.only:type_name -> homeport.shard.Identity
+	23,  // 101: homeport.shard.PurgeStep.step:type_name -> homeport.shard.Step
+	64,  // 102: homeport.shard.LogPurge.through:type_name -> homeport.shard.LogEnds
+	94,  // 103: homeport.shard.Numbers.last_origin:type_name -> homeport.v1.Region
+	102, // 104: homeport.shard.Numbers.undone:type_name -> homeport.v1.Seqs
+	40,  // 105: homeport.shard.NumbersChange.was:type_name -> homeport.shard.Numbers
+	40,  // 106: homeport.shard.NumbersChange.now:type_name -> homeport.shard.Numbers
+	42,  // 107: homeport.shard.NumbersChange.counts:type_name -> homeport.shard.CountChange
+	43,  // 108: homeport.shard.MarkChange.was:type_name -> homeport.shard.Mark
+	43,  // 109: homeport.shard.MarkChange.now:type_name -> homeport.shard.Mark
+	0,   // 110: homeport.shard.Setting.kind:type_name -> homeport.shard.Kind
+	47,  // 111: homeport.shard.Setting.decision:type_name -> homeport.shard.Decision
+	47,  // 112: homeport.shard.Setting.was:type_name -> homeport.shard.Decision
+	94,  // 113: homeport.shard.Decision.origin:type_name -> homeport.v1.Region
+	47,  // 114: homeport.shard.Decision.again:type_name -> homeport.shard.Decision
+	94,  // 115: homeport.shard.Decision.first_home:type_name -> homeport.v1.Region
+	94,  // 116: homeport.shard.Decision.home:type_name -> homeport.v1.Region
+	47,  // 117: homeport.shard.Decision.earlier:type_name -> homeport.shard.Decision
+	49,  // 118: homeport.shard.KeyList.stranded:type_name -> homeport.shard.FirstStranded
+	64,  // 119: homeport.shard.KeyList.through:type_name -> homeport.shard.LogEnds
+	64,  // 120: homeport.shard.KeyList.shared:type_name -> homeport.shard.LogEnds
+	94,  // 121: homeport.shard.Undo.last_origin:type_name -> homeport.v1.Region
+	94,  // 122: homeport.shard.Handover.home:type_name -> homeport.v1.Region
+	94,  // 123: homeport.shard.Handover.owner:type_name -> homeport.v1.Region
+	94,  // 124: homeport.shard.Handover.was_home:type_name -> homeport.v1.Region
+	94,  // 125: homeport.shard.Handover.was_owner:type_name -> homeport.v1.Region
+	103, // 126: homeport.shard.Resolution.state:type_name -> homeport.v1.StrandedState
+	53,  // 127: homeport.shard.Resolution.beneath:type_name -> homeport.shard.Beneath
+	32,  // 128: homeport.shard.Item.write:type_name -> homeport.shard.Entry
+	94,  // 129: homeport.shard.Item.origin:type_name -> homeport.v1.Region
+	103, // 130: homeport.shard.Item.state:type_name -> homeport.v1.StrandedState
+	53,  // 131: homeport.shard.Item.beneath:type_name -> homeport.shard.Beneath
+	98,  // 132: homeport.shard.Item.known:type_name -> homeport.ownership.ShardState
+	48,  // 133: homeport.shard.Item.keys:type_name -> homeport.shard.KeyList
+	94,  // 134: homeport.shard.Item.first_home:type_name -> homeport.v1.Region
+	55,  // 135: homeport.shard.Item.diverged:type_name -> homeport.shard.Diverged
+	103, // 136: homeport.shard.ItemOutline.state:type_name -> homeport.v1.StrandedState
+	58,  // 137: homeport.shard.Watch.periods:type_name -> homeport.shard.WatchPeriod
+	59,  // 138: homeport.shard.Watch.forks:type_name -> homeport.shard.Fork
+	64,  // 139: homeport.shard.Fork.parted_at:type_name -> homeport.shard.LogEnds
+	98,  // 140: homeport.shard.State.shard_state:type_name -> homeport.ownership.ShardState
+	70,  // 141: homeport.shard.State.takeovers:type_name -> homeport.shard.TakeoverRecord
+	71,  // 142: homeport.shard.State.orders:type_name -> homeport.shard.OrderRecord
+	71,  // 143: homeport.shard.State.peer_orders:type_name -> homeport.shard.OrderRecord
+	73,  // 144: homeport.shard.State.losses:type_name -> homeport.shard.LossRecord
+	72,  // 145: homeport.shard.State.milestones:type_name -> homeport.shard.Milestone
+	69,  // 146: homeport.shard.State.held_generations:type_name -> homeport.shard.HeldGenerations
+	68,  // 147: homeport.shard.State.generation_ends:type_name -> homeport.shard.GenerationEnd
+	64,  // 148: homeport.shard.State.keys_due:type_name -> homeport.shard.LogEnds
+	64,  // 149: homeport.shard.State.keys_expiring:type_name -> homeport.shard.LogEnds
+	64,  // 150: homeport.shard.State.keys_expired:type_name -> homeport.shard.LogEnds
+	65,  // 151: homeport.shard.State.outbox_keys:type_name -> homeport.shard.KeyAges
+	65,  // 152: homeport.shard.State.inbox_keys:type_name -> homeport.shard.KeyAges
+	64,  // 153: homeport.shard.State.keys_unguarded:type_name -> homeport.shard.LogEnds
+	66,  // 154: homeport.shard.State.key_doubts:type_name -> homeport.shard.KeyDoubts
+	36,  // 155: homeport.shard.State.purges:type_name -> homeport.shard.Purge
+	38,  // 156: homeport.shard.State.log_purges:type_name -> homeport.shard.LogPurge
+	38,  // 157: homeport.shard.State.logs_purged:type_name -> homeport.shard.LogPurge
+	38,  // 158: homeport.shard.State.blanking:type_name -> homeport.shard.LogPurge
+	64,  // 159: homeport.shard.State.blanked:type_name -> homeport.shard.LogEnds
+	101, // 160: homeport.shard.State.loss:type_name -> homeport.v1.LossWindow
+	14,  // 161: homeport.shard.State.backlog:type_name -> homeport.shard.Backlog
+	63,  // 162: homeport.shard.State.replay:type_name -> homeport.shard.Replay
+	25,  // 163: homeport.shard.State.lost_entries:type_name -> homeport.shard.LostEntries
+	62,  // 164: homeport.shard.State.leftovers:type_name -> homeport.shard.Leftover
+	64,  // 165: homeport.shard.Leftover.dropped:type_name -> homeport.shard.LogEnds
+	67,  // 166: homeport.shard.KeyAges.brackets:type_name -> homeport.shard.KeyBracket
+	64,  // 167: homeport.shard.KeyDoubts.through:type_name -> homeport.shard.LogEnds
+	64,  // 168: homeport.shard.GenerationEnd.logs:type_name -> homeport.shard.LogEnds
+	101, // 169: homeport.shard.TakeoverRecord.loss:type_name -> homeport.v1.LossWindow
+	77,  // 170: homeport.shard.TakeoverRecord.claim_rule:type_name -> homeport.shard.ClaimRule
+	104, // 171: homeport.shard.LossRecord.loss:type_name -> homeport.v1.Loss
+	73,  // 172: homeport.shard.Losses.records:type_name -> homeport.shard.LossRecord
+	105, // 173: homeport.shard.SetIndex.definition:type_name -> homeport.v1.IndexDefinition
+	81,  // 174: homeport.shard.SetIndex.step:type_name -> homeport.shard.IndexStep
+	80,  // 175: homeport.shard.SetIndex.request:type_name -> homeport.shard.IndexRequest
+	106, // 176: homeport.shard.IndexRequest.asked:type_name -> homeport.v1.NamedIndex
+	81,  // 177: homeport.shard.IndexRequest.step:type_name -> homeport.shard.IndexStep
+	89,  // 178: homeport.shard.Expire.rows:type_name -> homeport.shard.IndexRow
+	84,  // 179: homeport.shard.Indexes.all:type_name -> homeport.shard.Index
+	105, // 180: homeport.shard.Index.definition:type_name -> homeport.v1.IndexDefinition
+	94,  // 181: homeport.shard.Index.defined_in:type_name -> homeport.v1.Region
+	94,  // 182: homeport.shard.Index.built_in:type_name -> homeport.v1.Region
+	87,  // 183: homeport.shard.IndexChanges.changes:type_name -> homeport.shard.Indexing
+	86,  // 184: homeport.shard.IndexChanges.decided:type_name -> homeport.shard.IndexDecision
+	86,  // 185: homeport.shard.IndexChanges.settled:type_name -> homeport.shard.IndexDecision
+	33,  // 186: homeport.shard.IndexDecision.tenant:type_name -> homeport.shard.Identity
+	105, // 187: homeport.shard.IndexDecision.definition:type_name -> homeport.v1.IndexDefinition
+	84,  // 188: homeport.shard.Indexing.was:type_name -> homeport.shard.Index
+	84,  // 189: homeport.shard.Indexing.now:type_name -> homeport.shard.Index
+	89,  // 190: homeport.shard.IndexRows.removed:type_name -> homeport.shard.IndexRow
+	89,  // 191: homeport.shard.IndexRows.added:type_name -> homeport.shard.IndexRow
+	192, // [192:192] is the sub-list for method output_type
+	192, // [192:192] is the sub-list for method input_type
+	192, // [192:192] is the sub-list for extension type_name
+	192, // [192:192] is the sub-list for extension extendee
+	0,   // [0:192] is the sub-list for field type_name
 }
 
 func init() { file_internal_core_shard_shardpb_shard_proto_init() }
@@ -10183,14 +10654,14 @@ func file_internal_core_shard_shardpb_shard_proto_init() {
 	file_internal_core_shard_shardpb_shard_proto_msgTypes[68].OneofWrappers = []any{}
 	file_internal_core_shard_shardpb_shard_proto_msgTypes[69].OneofWrappers = []any{}
 	file_internal_core_shard_shardpb_shard_proto_msgTypes[76].OneofWrappers = []any{}
-	file_internal_core_shard_shardpb_shard_proto_msgTypes[81].OneofWrappers = []any{}
+	file_internal_core_shard_shardpb_shard_proto_msgTypes[82].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_core_shard_shardpb_shard_proto_rawDesc), len(file_internal_core_shard_shardpb_shard_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   86,
+			NumMessages:   89,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

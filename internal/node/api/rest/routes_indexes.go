@@ -25,6 +25,9 @@ var (
 	endValueParameter = inQuery("end", "Only values of that field that are less than this JSON value.",
 		jsonTextSchema(`"2027-02-01"`))
 	indexCursorParameter = inQuery("cursor", cursorParameter.Description, textSchema(limits.IndexQueryBytes))
+	indexKeyParameter    = inHeader("Idempotency-Key",
+		"A repeat with the same key changes nothing, even if the index has been deleted or defined again since.",
+		idempotencyParameter.Schema)
 )
 
 func jsonTextSchema(example string) *huma.Schema {
@@ -34,7 +37,7 @@ func jsonTextSchema(example string) *huma.Schema {
 func indexRoutes() []*route {
 	const all, one = "/v1/tenants/{tenant}/indexes", "/v1/tenants/{tenant}/indexes/{index}"
 	described := message(&pb.Index{})
-	changing := []*parameter{tenantParameter, indexParameter, needlessKeyParameter}
+	changing := []*parameter{tenantParameter, indexParameter, indexKeyParameter}
 	return []*route{{
 		method: "PUT", path: one, id: "putIndex", summary: "Define an index, which is built while writes go on. Safe to repeat.",
 		parameters: changing, takes: indexDefinition{},
@@ -122,6 +125,7 @@ func putIndex(in *input) *pb.Request {
 	in.decode(smallBody, &body)
 	return &pb.Request{Body: &pb.Request_PutIndex{PutIndex: &pb.PutIndexRequest{
 		Tenant: in.text(tenantParameter), Name: in.text(indexParameter), Definition: body.message(),
+		IdempotencyKey: pb.NilIfEmpty(in.text(indexKeyParameter)),
 	}}}
 }
 
@@ -154,6 +158,7 @@ func answerIndexes(w *plain.Answer, _ *input, response *pb.Response) {
 func deleteIndex(in *input) *pb.Request {
 	return &pb.Request{Body: &pb.Request_DeleteIndex{DeleteIndex: &pb.DeleteIndexRequest{
 		Tenant: in.text(tenantParameter), Name: in.text(indexParameter),
+		IdempotencyKey: pb.NilIfEmpty(in.text(indexKeyParameter)),
 	}}}
 }
 

@@ -111,6 +111,7 @@ func (o *Outline) count(s *shape, message []byte) *pb.Error {
 		return nil
 	}
 	var given [mostFieldNumbers / 64]uint64
+	var items [mostLists]int
 	for fields := 0; len(message) > 0; {
 		f, rest, ok := nextField(message)
 		known := s.field(f.number)
@@ -133,11 +134,13 @@ func (o *Outline) count(s *shape, message []byte) *pb.Error {
 				return Invalid("%s is given twice", known.name)
 			}
 			*word |= bit
-		case o.Messages+o.Strings >= known.list.most:
+		case items[known.listPlace] == known.list.most:
 			return known.list.tooMany()
 		case known.message != nil:
+			items[known.listPlace]++
 			o.Messages++
 		default:
+			items[known.listPlace]++
 			o.Strings++
 		}
 		if known.message == nil {

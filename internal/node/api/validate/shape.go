@@ -44,6 +44,9 @@ var (
 // mostFieldNumbers bounds the numbers of the fields that a request can hold.
 const mostFieldNumbers = 128
 
+// mostLists bounds the repeated fields of one message.
+const mostLists = 4
+
 // shape is a message's descriptor, in a form that is quick to consult.
 type shape struct {
 	fields []fieldShape // by number
@@ -56,6 +59,7 @@ type fieldShape struct {
 	condition bool
 	message   *shape
 	list      *listBound
+	listPlace int // among the lists of its message
 }
 
 func (s *shape) field(number protowire.Number) *fieldShape {
@@ -76,6 +80,7 @@ func isCondition(field protoreflect.FieldDescriptor) bool {
 
 func shapeOf(message protoreflect.MessageDescriptor) *shape {
 	s := &shape{}
+	lists := 0
 	for i := range message.Fields().Len() {
 		descriptor := message.Fields().Get(i)
 		f := fieldShape{name: string(descriptor.Name()), condition: isCondition(descriptor), list: listBounds[descriptor.FullName()]}
@@ -84,6 +89,13 @@ func shapeOf(message protoreflect.MessageDescriptor) *shape {
 		}
 		if descriptor.Number() >= mostFieldNumbers {
 			panic(fmt.Sprintf("validate: the field %s has too high a number", descriptor.FullName()))
+		}
+		if f.list != nil {
+			f.listPlace = lists
+			lists++
+		}
+		if lists > mostLists {
+			panic(fmt.Sprintf("validate: the message %s has too many lists", message.FullName()))
 		}
 		if descriptor.Message() != nil {
 			f.message = shapeOf(descriptor.Message())

@@ -45,9 +45,12 @@ func Request(request *pb.Request) *pb.Error {
 			validAfterEpoch(body.CreateTenant), validIndexes(body.CreateTenant.Indexes))
 	case *pb.Request_PutIndex:
 		r := body.PutIndex
-		return cmp.Or(validName("tenant", r.GetTenant()), validIndex(r.GetName(), r.GetDefinition()))
+		return cmp.Or(validName("tenant", r.GetTenant()), validIndex(r.GetName(), r.GetDefinition()),
+			validText("the idempotency key", r.GetIdempotencyKey(), limits.IdempotencyKeyBytes))
 	case *pb.Request_DeleteIndex:
-		return cmp.Or(validName("tenant", body.DeleteIndex.GetTenant()), IndexName(body.DeleteIndex.GetName()))
+		r := body.DeleteIndex
+		return cmp.Or(validName("tenant", r.GetTenant()), IndexName(r.GetName()),
+			validText("the idempotency key", r.GetIdempotencyKey(), limits.IdempotencyKeyBytes))
 	case *pb.Request_GetTenant:
 		r := body.GetTenant
 		return cmp.Or(validName("tenant", r.Tenant), validWait(r.GetAfter(), &r.WaitMs),

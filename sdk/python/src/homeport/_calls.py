@@ -168,17 +168,17 @@ class Calls:
     # Indexes.
 
     def put_index(
-        self, tenant: str, name: str, definition: api.IndexDefinition, **options: Unpack[CallOptions]
+        self, tenant: str, name: str, definition: api.IndexDefinition, **options: Unpack[KeyedOptions]
     ) -> Plan[api.Index]:
         """Define an index, and return while it may still be building. It is safe to repeat."""
-        check(options, CallOptions)
+        check(options, KeyedOptions)
         return cast(
             api.Index, self._body((yield from self._write("PUT", _index_path(tenant, name), definition, options)))
         )
 
-    def delete_index(self, tenant: str, name: str, **options: Unpack[CallOptions]) -> Plan[None]:
+    def delete_index(self, tenant: str, name: str, **options: Unpack[KeyedOptions]) -> Plan[None]:
         """Remove an index, whether or not it exists."""
-        check(options, CallOptions)
+        check(options, KeyedOptions)
         yield from self._write("DELETE", _index_path(tenant, name), {}, options)
 
     def indexes(self, tenant: str, **options: Unpack[ReadOptions]) -> Plan[list[api.Index]]:

@@ -1,0 +1,169 @@
+package indexes
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"tidewell.dev/homeport/internal/core"
+	pb "tidewell.dev/homeport/proto/homeportv1"
+	. "tidewell.dev/homeport/test/stories"
+)
+
+func keyed(key string, request *pb.Request) *pb.Request {
+	if put := request.GetPutIndex(); put != nil {
+		put.IdempotencyKey = &key
+	} else {
+		request.GetDeleteIndex().IdempotencyKey = &key
+	}
+	return request
+}
+
+// seats defines a plain index of the field that seat puts.
+func seats(name string) *pb.Request { return define(name, false, "/seat") }
+
+// creationWith creates a tenant, and has the indexes that some other requests define.
+func creationWith(key, tenant string, home pb.Region, definitions ...*pb.Request) *pb.Request {
+	creation := CreationUnder(key, tenant, home)
+	for _, request := range definitions {
+		put := request.GetPutIndex()
+		named := &pb.NamedIndex{Name: put.Name, Definition: put.Definition}
+		creation.GetCreateTenant().Indexes = append(creation.GetCreateTenant().Indexes, named)
+	}
+	return creation
+}
+
+func mustAll(c *Cluster, region pb.Region, requests ...*pb.Request) {
+	c.Helper()
+	for _, request := range requests {
+		c.Must(region, request)
+	}
+}
+
+// wantIndexes takes each index's name, followed by "!" if it is unique, and by its state unless it is ready.
+func wantIndexes(c *Cluster, tenant, want string) {
+	c.Helper()
+	c.Converge()
+	for _, region := range []pb.Region{East, West} {
+		var shown []string
+		for _, x := range c.Tenant(region, tenant).Indexes {
+			text := x.Name
+			if x.Unique {
+				text += "!"
+			}
+			if x.State != pb.IndexReady {
+				text += ":" + x.State
+			}
+			shown = append(shown, text)
+		}
+		Equal(c, "the indexes in "+region.Name(), strings.Join(shown, " "), want)
+	}
+}
+
+func TestTheRepeatOfAKeyedRequestUndoesNoLaterOne(t *testing.T) {
+	c := shop(t)
+	c.Must(East, seats("known"))
+	repeated := func() []*pb.Request {
+		return []*pb.Request{
+			keyed("defines", seats("new")), keyed("finds", seats("known")), keyed("drops", drop("absent")),
+			creationWith("creates", "acme", East, seats("declared")),
+			creationWith("creates", "bolt", West, seats("first")),
+		}
+	}
+	mustAll(c, East, repeated()...)
+	dropFirst := drop("first")
+	dropFirst.GetDeleteIndex().Tenant = "bolt"
+	mustAll(c, East, drop("new"), drop("known"), drop("declared"), seats("absent"), dropFirst)
+	mustAll(c, West, repeated()...)
+	c.Expect(pb.Code_CODE_IDEMPOTENCY_MISMATCH, East, keyed("defines", drop("new")))
+	c.Expect(pb.Code_CODE_IDEMPOTENCY_MISMATCH, East, keyed("defines", define("new", true, "/seat")))
+
+	c.Kill(East)
+	c.AwaitOwner("acme", West)
+	mustAll(c, West, repeated()...)
+	c.BringBack(East)
+	wantIndexes(c, "acme", "absent")
+	wantIndexes(c, "bolt", "")
+}
+
+func TestTheKeyOfAnUndoneDefinitionIsUndoneToo(t *testing.T) {
+	c := shop(t)
+	c.DropFrom(East, CarriesEntries)
+	for _, key := range []string{"first", "second"} {
+		Equal(c, "that its outcome is unknown", c.Do(East, keyed(key, seats("x"))).GetError().GetOutcomeUnknown(), true)
+	}
+	c.Kill(East)
+	c.AwaitOwner("acme", West)
+	c.BringBack(East)
+	wantIndexes(c, "acme", "")
+	for _, key := range []string{"first", "second"} {
+		Equal(c, "that the retry defines it", c.Must(West, keyed(key, seats("x"))).GetPutIndex().Created, true)
+		c.Must(West, drop("x"))
+	}
+}
+
+func TestACreationDefinesAllItsIndexesOrNone(t *testing.T) {
+	atBothLevels(t, func(t *testing.T, level func(*core.Config)) {
+		c := shop(t, level)
+		c.Must(East, seats("status"))
+		var many []*pb.Request
+		for i := range 8 {
+			many = append(many, seats(fmt.Sprint("many-", i)))
+		}
+		for _, region := range []pb.Region{East, West} {
+			for _, refused := range [][]*pb.Request{{expiring("acme"), define("status", true, "/seat")}, many} {
+				refusal := c.Expect(pb.Code_CODE_CONFLICT, region, creationWith("k", "acme", East, refused...)).GetError()
+				Equal(c, "that its outcome is unknown", refusal.OutcomeUnknown, false)
+			}
+		}
+		wantIndexes(c, "acme", "status")
+		for _, home := range []pb.Region{East, West} {
+			made := c.Must(East, creationWith("k", home.Name(), home, many...)).GetCreateTenant()
+			Equal(c, "the indexes in the answer", len(made.Tenant.Indexes), len(many))
+			Equal(c, "the indexes at the owner", len(c.Tenant(home, home.Name()).Indexes), len(many))
+		}
+	})
+}
+
+func TestWhatBothRegionsHaveCanBeRepeatedInACut(t *testing.T) {
+	c := shop(t, AtPreviousLevel)
+	c.Must(East, seats("older"))
+	c.Upgrade()
+	c.Insist(East, seats("newer"), "")
+	c.DropFrom(East, CarriesEntries)
+	c.Do(East, seats("caught"))
+	c.Cut()
+	c.Run(10 * time.Second)
+	c.Must(East, seat("a", 1))
+	for range 2 {
+		mustAll(c, East, seats("older"), keyed("in-the-cut", seats("newer")))
+		c.Must(East, creationWith("k", "acme", East, seats("older"), seats("newer")))
+	}
+	for _, request := range []*pb.Request{seats("caught"), creationWith("k", "acme", East, seats("older"), seats("new"))} {
+		c.Expect(pb.Code_CODE_OWNER_UNREACHABLE, East, request)
+	}
+	c.Kill(East)
+	c.AwaitOwner("acme", West)
+	c.BringBack(East)
+	mustAll(c, West, drop("newer"), keyed("in-the-cut", seats("newer")))
+	wantIndexes(c, "acme", "older")
+}
+
+func TestASnapshotOfARedefinedIndexCanBeReadToItsEnd(t *testing.T) {
+	c := shop(t)
+	for i, key := range []string{"a", "b", "c"} {
+		c.Must(East, seat(key, fmt.Sprintf(`%d,"row":%d`, i, -i)))
+	}
+	pageAfter := func(cursor string) *pb.ListResponse {
+		q := query("x")
+		q.GetList().Snapshot, q.GetList().Latest, q.GetList().Limit, q.GetList().Cursor = true, true, 2, cursor
+		return c.Must(East, q).GetList()
+	}
+	c.Must(East, seats("x"))
+	earlier := pageAfter("")
+	mustAll(c, East, drop("x"), define("x", false, "/row"))
+	later := pageAfter("")
+	Equal(c, "the later snapshot", keysOf(later)+" "+keysOf(pageAfter(later.Next)), "c b a")
+	Equal(c, "the earlier snapshot", keysOf(earlier)+" "+keysOf(pageAfter(earlier.Next)), "a b c")
+}
