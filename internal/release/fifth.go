@@ -23,3 +23,11 @@ const SafeBuilds = fifth
 
 // IndexTurns has tenants' builds take turns, and lets a dropped index's rows go while builds wait for room.
 const IndexTurns = fifth
+// QuotaAfterConflicts leaves a replay's quota to the write itself, so that a verdict of `quota` hides no conflict.
+const QuotaAfterConflicts = fifth
+
+// ResolversNamed has an item that a commit resolves name who sent that.
+const ResolversNamed = fifth
+
+// NumbersFollowMoves has a move bring its tenant's sequences up to date before the history forgets their epoch.
+const NumbersFollowMoves = fifth

@@ -1,9 +1,19 @@
 # 2202. An item is refused for a number that is its own
 
-**Open, and not traced.** The fault may be the product's or the checker's.
+**Open.** No rule can tell this from [1801](1801-a-replay-gave-a-lost-orders-number.md), where the replay would give a number twice.
 
-**How it showed.** In seed 92001400271, after rival takeovers and a lost disk, an item could not be replayed for its number, though nothing else could have that number.
+**How it showed.** In seed 92001400271 an acknowledged order could not be replayed, even by force, though nothing else had its number. Two disks had had it, and the region went on without one of them.
 
-**Test.** `TestAnItemKeepsANumberThatNothingElseHas`, which is expected to fail.
+**Why it stays.** Take three replicas, A, B and C, and two histories.
+
+1. A and B have the order, and it is acknowledged. C is behind. B's disk is lost.
+2. Only A has the order. B and C give its number to another buyer. B's disk is lost, and C returns on an older disk.
+
+In both, A has the order, B has nothing, and C's log ends before it. A's record of what is committed need not have been saved. To count a silent or empty voter as a holder would replay the order in the second history
+too. So the refusal stands, and a commit that resolves the item makes the order under a new number.
+
+1801 says that what only one of three *sound* disks has was never acknowledged. That is true, but here the disks are not sound. The checker still takes such a refusal for wrong.
+
+**Test.** `TestAnOrderThatOnlyOneDiskStillHasKeepsItsNumber`, which is expected to fail. The seed passes since timings have changed.
 
 **Found by** [fresh seeds](../findings/seeds-that-still-fail.md#not-traced).

@@ -172,6 +172,7 @@ func (k stockKeeper) checkNoGaps() {
 	last, epoch := map[string]uint64{}, k.info.GetFirstEpoch()
 	fromStart, lastUsed := len(k.creations) == 0, epoch
 	// A tenant remembers only so many epochs. In a shard that has had more than moves, the rest may have been takeovers.
+	// From feature level 5 that matters only to its first number.
 	const remembered = 32
 	onlyMoves := k.Takeovers == 0 && k.info.GetEpoch() < 1e13
 	for _, w := range k.trunk.writes {
@@ -182,7 +183,8 @@ func (k stockKeeper) checkNoGaps() {
 		if w != nil {
 			epoch = w.epoch
 		}
-		if numbers == nil || epoch-lastUsed >= remembered && !onlyMoves {
+		mayForget := !onlyMoves && (len(last) == 0 || k.marksFrom > 0)
+		if numbers == nil || epoch-lastUsed >= remembered && mayForget {
 			clear(last)
 			fromStart = false
 		}

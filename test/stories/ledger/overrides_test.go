@@ -83,6 +83,19 @@ func TestARetriedMergeMeetsNoIfOfALaterRestock(t *testing.T) {
 	})
 }
 
+func TestARetriedPutMeetsNoCheckOfItsETag(t *testing.T) {
+	c, opened := openShop(t)
+	c.Cut()
+	put := Put("acme", "order", `{"status":"open","note":1}`, "note")
+	noted := c.Must(East, put).GetCommit().Etag
+	asNoted := &pb.Op{Key: "order", Check: true, IfMatch: &noted}
+	c.Strand("acme", commitInShop(asNoted, &pb.Op{Key: "parcel", Value: []byte("{}")}))
+	c.Insist(West, commitInShop(mergeIntoOrder(cancelled, opened)), "")
+	c.Insist(West, put, "")
+	forceEach(c)
+	c.Expect(pb.Code_CODE_NOT_FOUND, West, Get("acme", "parcel", ""))
+}
+
 func TestALaterBranchReopensNoOrderWithoutForce(t *testing.T) {
 	c, opened := openShop(t)
 	c.Strand("acme", commitInShop(mergeIntoOrder(cancelled, opened), addCrates(1)))

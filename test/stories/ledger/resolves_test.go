@@ -142,3 +142,12 @@ func TestAResolvedWriteIsNotResolvedAgain(t *testing.T) {
 		})
 	}
 }
+
+func TestAResolvedItemNamesWhoSentTheCommit(t *testing.T) {
+	c, id := withAStrandedOrder(t)
+	c.Must(West, mergedOrder("", id))
+	c.Converge()
+	for _, region := range []pb.Region{East, West} {
+		Equal(c, "who resolved it", c.Ledger(region)[0].ResolvedBy, "test")
+	}
+}

@@ -11,6 +11,7 @@ import (
 	"tidewell.dev/homeport/internal/machine"
 	"tidewell.dev/homeport/internal/vfs/memfs"
 	pb "tidewell.dev/homeport/proto/homeportv1"
+	"tidewell.dev/homeport/test/knownissue"
 	. "tidewell.dev/homeport/test/stories"
 )
 
@@ -64,6 +65,27 @@ func TestNumbersRiseByOneThroughRefusalsRepeatsAndMoves(t *testing.T) {
 	Equal(c, "the second number", lastNumber(c, West, order("b")), 2)
 	c.Converge()
 	c.WantRecord("b", `{"no":2}`)
+}
+
+// The tenant's history has 32 epochs, and must tell the takeover from the moves all the same.
+func TestNumbersPassATakeoverAndNoMoveHoweverManyFollow(t *testing.T) {
+	c := shop(t)
+	moveOften := func() {
+		for range 20 {
+			c.Done(West, c.Begin(West, Move(East, "acme")), 1)
+			c.Done(East, c.Begin(East, Move(West, "acme")), 1)
+		}
+	}
+	c.Must(East, order("a"))
+	c.Converge()
+	c.Strand("acme", order("b"))
+	c.BringBack(East)
+	moveOften()
+	passed := lastNumber(c, West, order("c"))
+	wantAbove(c, passed, 2)
+	moveOften()
+	Equal(c, "the number after moves alone", lastNumber(c, West, order("d")), passed+1)
+	c.Converge()
 }
 
 func TestAStrandedOrderKeepsANumberThatNobodyElseGets(t *testing.T) {
@@ -197,6 +219,28 @@ func TestAnOrderThatOnlyOneDiskHadIsNotReplayed(t *testing.T) {
 			c.Must(West, Resolve(c.ItemsFor("sound")[0].Id, false))
 		})
 	}
+}
+
+// This order was acknowledged, by the leader and one follower. That follower's disk is lost, which leaves the same three
+// disks as in the story above.
+func TestAnOrderThatOnlyOneDiskStillHasKeepsItsNumber(t *testing.T) {
+	knownissue.Expect(t, 2202, "number may have been given to another")
+	c := shop(t)
+	_, others := c.LeaderOf(East, "acme")
+	c.Cut()
+	cut, behind := c.Blocked, others[0].Peer
+	c.Blocked = func(from, to machine.Peer) bool { return cut(from, to) || (from == behind) != (to == behind) }
+	Equal(c, "the order's number", c.DoAt(others[1], order("acknowledged")).GetCommit().GetResults()[1].GetValue(), 1)
+	c.Kill(East)
+	c.AwaitOwner("acme", West)
+
+	disks := c.Disks(East)
+	disks[slices.Index(c.Nodes[East], others[1])] = memfs.NewCrashable()
+	c.RestartWith(East, disks)
+	c.Heal()
+	c.Attend()
+	c.Converge()
+	c.Must(West, Resolve(c.ItemsFor("acknowledged")[0].Id, false))
 }
 
 // On a false word both regions create one tenant, and each begins its sequence at 1.

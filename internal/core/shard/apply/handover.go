@@ -180,6 +180,9 @@ func (w *handoverWriter) carryOut(
 		// Any other move is done only once the other region has it, and the bump.
 		return Refused(e)
 	}
+	for _, h := range handovers {
+		c.catchUpNumbers(h)
+	}
 	e := &shardpb.Entry{Kind: shardpb.Kind_KIND_MOVE, Handovers: handovers, Settings: homes, Order: bareOrder(order)}
 	offset := w.outbox.append(c, e)
 	if m.To != c.Here {
@@ -233,6 +236,9 @@ func (ef *effects) enactHandover(c *Change, origin pb.Region, offset uint64, e *
 	t.Home = h.Home
 	t.Owner = h.Owner
 	t.Epoch = h.Epoch
+	if h.Numbers != nil {
+		c.store(c.Named(schema.Sequences, h.Tenant), h.Numbers.Now)
+	}
 	c.inheritIndexing(h.Tenant, t)
 	if h.Epoch != h.WasEpoch {
 		c.checkRise(t)
@@ -259,6 +265,9 @@ func (ef *effects) retractHandover(c *Change, h *shardpb.Handover) {
 	t.Home = h.WasHome
 	t.Owner = h.WasOwner
 	t.Epoch = h.WasEpoch
+	if h.Numbers != nil {
+		c.store(c.Named(schema.Sequences, h.Tenant), h.Numbers.Was)
+	}
 	c.inheritIndexing(h.Tenant, t)
 	t.ImportedEpochs -= h.ImportedEpochs
 	var base uint64

@@ -39,6 +39,12 @@ func (h *Rehearsal) CanGoOn() bool {
 	return h.Err == nil && h.Fetched < BytesReadPerPage && h.Trial.Bytes < h.Shard.TrialBytes
 }
 
+// IsSmall reports whether the rehearsal holds so little that every worker of the node may have one like it.
+func (h *Rehearsal) IsSmall() bool {
+	const smallInOne = 16
+	return h.Trial.Bytes <= h.Shard.TrialBytes/smallInOne
+}
+
 // MostOperationsAhead bounds the operations of the open items that a page rehearses before its own.
 const MostOperationsAhead = 10_000
 

@@ -7,6 +7,7 @@ import (
 	"tidewell.dev/homeport/internal/core/shard/ledger"
 	"tidewell.dev/homeport/internal/core/shard/rules"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
+	"tidewell.dev/homeport/internal/release"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
@@ -72,9 +73,20 @@ func (l *ledgerWriter) displace(c *Change, e *shardpb.Entry) {
 	for _, r := range l.withOtherListings(c, closed) {
 		if !resolves(e.Resolutions, r.Item) {
 			r.Displaced = true
+			if c.Allows(release.ResolversNamed) {
+				r.Actor = senderOf(e)
+			}
 			e.Resolutions = append(e.Resolutions, r)
 		}
 	}
+}
+
+// senderOf names the client of a commit, or the operator of a replay.
+func senderOf(e *shardpb.Entry) string {
+	if ledger.IsReplay(e) {
+		return e.Resolutions[0].Actor
+	}
+	return e.By
 }
 
 // remakes reports whether a write closes an item by making it again.

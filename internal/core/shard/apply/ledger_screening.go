@@ -95,7 +95,7 @@ func (h *Rehearsal) screenReplay(item *shardpb.Item, r *pb.ResolveRequest) Scree
 func (h *Rehearsal) screenStep(step *pb.ReplayStep) Screening {
 	names, _ := h.itemsOfStep(&shardpb.ReplayClean{Step: step, Items: itemsScreenedPerStep})
 	for i, name := range names {
-		if i > 0 && !h.CanGoOn() {
+		if i > 0 && (!h.CanGoOn() || !h.IsSmall()) {
 			return Screening{Items: uint32(i)}
 		}
 		item := h.OpenItem(name)

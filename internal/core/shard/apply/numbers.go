@@ -11,6 +11,7 @@ import (
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 	"tidewell.dev/homeport/internal/edit"
 	"tidewell.dev/homeport/internal/limits"
+	"tidewell.dev/homeport/internal/release"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
@@ -119,5 +120,26 @@ func (c *Change) setCount(tenant, sequence string, count uint64) {
 		c.delete(key)
 	} else {
 		c.Set(key, binary.AppendUvarint(nil, count))
+	}
+}
+
+// A tenant's next number must pass every takeover since its last, and only its history tells those from moves. So that
+// the history always reaches back far enough, a move catches the sequences up as a commit that took no number would.
+
+// epochsBeforeCatchingUp leaves half of the history for the epochs that are no moves.
+const epochsBeforeCatchingUp = rules.EpochsShown / 2
+
+// catchUpNumbers is for the handover of a move that has yet to be appended.
+func (c *Change) catchUpNumbers(h *shardpb.Handover) {
+	if !c.Allows(release.NumbersFollowMoves) {
+		return
+	}
+	history := c.EpochChanges(h.Tenant)
+	if len(history) < epochsBeforeCatchingUp {
+		return
+	}
+	was, now := c.NumbersOf(h.Tenant, c.current(h.Tenant), c.ShardState)
+	if was != nil && was.Epoch < history[len(history)-epochsBeforeCatchingUp].Epoch {
+		h.Numbers = &shardpb.NumbersChange{Was: was, Now: now}
 	}
 }

@@ -35,6 +35,8 @@ type forecaster struct {
 	// operations is how many the item has that is being forecast.
 	operations int
 	queues
+	// large says that the page has the node's turn for large queues, and crowded that another page had it.
+	large, crowded bool
 }
 
 // queues make a tenant's items, by force and as a bulk replay would. They may outlast a page (ledger_pause.go).
@@ -62,7 +64,8 @@ type outcome struct {
 // forecast takes an open write, described with the conflict of its verdict.
 func (f *forecaster) forecast(described *pb.StrandedWrite, name []byte) {
 	if tenant := apply.TenantOfItem(name); tenant != f.tenant {
-		*f = forecaster{Reading: f.Reading, tenant: tenant, queues: queues{forced: queue{force: true}}}
+		f.tenant, f.now = tenant, nil
+		f.queues = queues{forced: queue{force: true}}
 		f.resume(name)
 	}
 	item, refusal := f.tryNow(name)
@@ -75,6 +78,9 @@ func (f *forecaster) forecast(described *pb.StrandedWrite, name []byte) {
 	}
 	now := f.now.ObstacleIn(refusal, item)
 	blocked := now != apply.Obstacle{}
+	if !blocked && described.Conflict == rules.ConflictQuota {
+		described.Conflict = rules.NoConflict
+	}
 	if !blocked && (described.Conflict == rules.NoConflict || !f.now.MayBecomeRefused(item)) {
 		return
 	}
@@ -147,11 +153,12 @@ func (f *forecaster) tryInTurn(q *queue, name []byte) (_ outcome, tried bool) {
 	q.inherited = 0
 	q.tried += operations + f.operations
 	for _, other := range earlier {
-		if q.stuck = q.stuck || !q.CanGoOn(); q.stuck {
+		if q.stuck = q.stuck || !q.CanGoOn() || !f.mayGrow(q); q.stuck {
 			break
 		}
 		q.try(other)
 	}
+	q.stuck = q.stuck || !f.mayGrow(q)
 	if !q.stuck {
 		q.last = q.try(name)
 		q.lastName, q.next = bytes.Clone(name), slices.Concat(name, []byte{0})
@@ -160,6 +167,28 @@ func (f *forecaster) tryInTurn(q *queue, name []byte) (_ outcome, tried bool) {
 		return outcome{}, false
 	}
 	return q.last, true
+}
+
+// mayGrow reports whether a queue may make another item. Only one page of a node at a time has queues that are not
+// small, so the node's memory does not grow with its callers. Another that needs them is crowded, and is read again.
+func (f *forecaster) mayGrow(q *queue) bool {
+	if f.large || q.IsSmall() {
+		return true
+	}
+	moments := f.shard.Moments
+	f.large = moments.hasLargePage.CompareAndSwap(false, true)
+	if f.large {
+		moments.paused.Store(nil)
+	}
+	f.crowded = f.crowded || !f.large
+	return f.large
+}
+
+// end gives up the page's turn.
+func (f *forecaster) end() {
+	if f.large {
+		f.shard.Moments.hasLargePage.Store(false)
+	}
 }
 
 // try makes an item, unless it is refused, and then it stays open.

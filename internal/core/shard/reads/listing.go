@@ -67,8 +67,12 @@ func (r *Reading) listStranded(q *pb.ListStrandedRequest, scope *pb.TenantScope)
 		if scope != nil && r.LacksCreation(q.GetTenant()) {
 			response = pb.Errorf(pb.Code_CODE_UNAVAILABLE, "damage has destroyed what says whose stranded writes these are; "+
 				"try again once the alarm has ended, or have an admin list them").Response()
+		} else if page := r.pageOfLedger(q, scope, start, end); page != nil {
+			response = &pb.Response{Body: &pb.Response_ListStranded{ListStranded: page}}
 		} else {
-			response = &pb.Response{Body: &pb.Response_ListStranded{ListStranded: r.pageOfLedger(q, scope, start, end)}}
+			r.answer = Unfit
+			response = pb.Errorf(pb.Code_CODE_OVERLOADED,
+				"this node is working out another large page of the ledger; try again").Response()
 		}
 	})
 	return response
@@ -110,7 +114,7 @@ func (r *Reading) describeListed(name []byte, item *shardpb.Item, lacksItems boo
 }
 
 // pageOfLedger ends a page when it is full or has been enough work, even if it is still empty. It takes an item larger
-// than a page only as its first.
+// than a page only as its first. It returns nil if the node has no memory for the page just now.
 func (r *Reading) pageOfLedger(q *pb.ListStrandedRequest, scope *pb.TenantScope, start, end []byte) *pb.ListStrandedResponse {
 	lacksItems := r.LacksItems(q.GetTenant())
 	complete := r.View.Leading && r.View.LedgerComplete() && !lacksItems
@@ -118,6 +122,7 @@ func (r *Reading) pageOfLedger(q *pb.ListStrandedRequest, scope *pb.TenantScope,
 	foreign := r.ForeignItems(scope, q.GetTenant(), r)
 	doomed := r.doomedItems()
 	forecasts := &forecaster{Reading: r}
+	defer forecasts.end()
 	operations := 0
 	r.Scan(start, end, func(key, value []byte) bool {
 		if room.Full() || operations >= apply.OperationsPerPage || !work.Take(len(value)) {
@@ -138,8 +143,11 @@ func (r *Reading) pageOfLedger(q *pb.ListStrandedRequest, scope *pb.TenantScope,
 				list.Items = append(list.Items, described)
 			}
 		}
-		return list.Next == ""
+		return list.Next == "" && !forecasts.crowded
 	})
+	if forecasts.crowded {
+		return nil
+	}
 	if list.Next != "" && r.Err == nil {
 		forecasts.pause()
 	}

@@ -67,6 +67,8 @@ type Moments struct {
 	// paused is the listing of the ledger that last ended a page (ledger_pause.go), or nil. pauses counts those.
 	paused atomic.Pointer[pausedListing]
 	pauses atomic.Uint64
+	// hasLargePage says that a page of the ledger is rehearsing much (ledger_forecast.go).
+	hasLargePage atomic.Bool
 }
 
 // NewMoments takes the memory that they may hold together. One that is alone may take more.

@@ -200,6 +200,23 @@ func (s *Source) hasLetGo(holder *keyspace.IdempotencyRecord, now present) bool 
 	return s.Allows(release.Rolling) && holder.Within(now.WholeState().KeysExpired)
 }
 
+// judgeListed is Judge for a listing. Below feature level 4 an expired key refuses a replay for as long as its record is
+// stored, which differs between the regions. So any other conflict comes before that one.
+func (s *Source) judgeListed(item *shardpb.Item, now present) Verdict {
+	v := s.Judge(item, now)
+	if v.Conflict != ConflictKey || s.Allows(release.Rolling) {
+		return v
+	}
+	holder := now.FindIdempotencyRecord(item.Write.Tenant, ReplayKey(item))
+	if holder == nil || !holder.Within(now.WholeState().KeysExpired) {
+		return v
+	}
+	if other := s.rulesOf(item).judge(s, item, now); other.Conflict != NoConflict && other.Conflict != ConflictQuota {
+		return other
+	}
+	return v
+}
+
 // isOtherUse reports whether an idempotency record is of a use of an item's key that neither repeats the item nor has taken the key
 // from it: a write from before the item, or the replay of a different write of its branch.
 func (s *Source) isOtherUse(r *keyspace.IdempotencyRecord, item *shardpb.Item, now present) bool {

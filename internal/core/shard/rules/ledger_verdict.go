@@ -114,7 +114,9 @@ func (s *Source) judgeWrite(item *shardpb.Item, now present) Verdict {
 			return Verdict{Conflict: ConflictWritten, record: key}
 		}
 	}
-	if v.Conflict == NoConflict && !tenant.HasRoomFor(Growth(made.Ops, made.Before).Bytes, now.DefaultQuota()) {
+	// This leaves out the indexes, so only a rehearsal can confirm it.
+	if v.Conflict == NoConflict && !s.Allows(release.QuotaAfterConflicts) &&
+		!tenant.HasRoomFor(Growth(made.Ops, made.Before).Bytes, now.DefaultQuota()) {
 		v.Conflict = ConflictQuota
 	}
 	return v

@@ -5563,6 +5563,8 @@ type Handover struct {
 	ImportedEpochs uint64 `protobuf:"varint,196,opt,name=imported_epochs,json=importedEpochs,proto3" json:"imported_epochs,omitempty"`
 	// Of a creation: as in its tenant's row.
 	ReplayedEpoch uint64 `protobuf:"varint,950,opt,name=replayed_epoch,json=replayedEpoch,proto3" json:"replayed_epoch,omitempty"`
+	// Of a move, now and then: the tenant's sequences, brought up to the epoch that it leaves. See apply/numbers.go.
+	Numbers       *NumbersChange `protobuf:"bytes,2315,opt,name=numbers,proto3" json:"numbers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5665,6 +5667,13 @@ func (x *Handover) GetReplayedEpoch() uint64 {
 		return x.ReplayedEpoch
 	}
 	return 0
+}
+
+func (x *Handover) GetNumbers() *NumbersChange {
+	if x != nil {
+		return x.Numbers
+	}
+	return nil
 }
 
 // Resolution closes an open item of the ledger.
@@ -9861,7 +9870,7 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"lastOrigin\x12\x1f\n" +
 	"\vlast_offset\x18\x03 \x01(\x04R\n" +
 	"lastOffset\x12'\n" +
-	"\x0fdocument_hashes\x18\x04 \x03(\x06R\x0edocumentHashes\"\xfa\x02\n" +
+	"\x0fdocument_hashes\x18\x04 \x03(\x06R\x0edocumentHashes\"\xb4\x03\n" +
 	"\bHandover\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12'\n" +
 	"\x04home\x18\x02 \x01(\x0e2\x13.homeport.v1.RegionR\x04home\x12)\n" +
@@ -9872,7 +9881,8 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\twas_epoch\x18\a \x01(\x04R\bwasEpoch\x12\x1b\n" +
 	"\bcreation\x18\xb4\x01 \x01(\x06R\bcreation\x12(\n" +
 	"\x0fimported_epochs\x18\xc4\x01 \x01(\x04R\x0eimportedEpochs\x12&\n" +
-	"\x0ereplayed_epoch\x18\xb6\a \x01(\x04R\rreplayedEpoch\"\x89\x02\n" +
+	"\x0ereplayed_epoch\x18\xb6\a \x01(\x04R\rreplayedEpoch\x128\n" +
+	"\anumbers\x18\x8b\x12 \x01(\v2\x1d.homeport.shard.NumbersChangeR\anumbers\"\x89\x02\n" +
 	"\n" +
 	"Resolution\x12\x12\n" +
 	"\x04item\x18\x01 \x01(\fR\x04item\x120\n" +
@@ -10522,77 +10532,78 @@ var file_internal_core_shard_shardpb_shard_proto_depIdxs = []int32{
 	94,  // 123: homeport.shard.Handover.owner:type_name -> homeport.v1.Region
 	94,  // 124: homeport.shard.Handover.was_home:type_name -> homeport.v1.Region
 	94,  // 125: homeport.shard.Handover.was_owner:type_name -> homeport.v1.Region
-	103, // 126: homeport.shard.Resolution.state:type_name -> homeport.v1.StrandedState
-	53,  // 127: homeport.shard.Resolution.beneath:type_name -> homeport.shard.Beneath
-	32,  // 128: homeport.shard.Item.write:type_name -> homeport.shard.Entry
-	94,  // 129: homeport.shard.Item.origin:type_name -> homeport.v1.Region
-	103, // 130: homeport.shard.Item.state:type_name -> homeport.v1.StrandedState
-	53,  // 131: homeport.shard.Item.beneath:type_name -> homeport.shard.Beneath
-	98,  // 132: homeport.shard.Item.known:type_name -> homeport.ownership.ShardState
-	48,  // 133: homeport.shard.Item.keys:type_name -> homeport.shard.KeyList
-	94,  // 134: homeport.shard.Item.first_home:type_name -> homeport.v1.Region
-	55,  // 135: homeport.shard.Item.diverged:type_name -> homeport.shard.Diverged
-	103, // 136: homeport.shard.ItemOutline.state:type_name -> homeport.v1.StrandedState
-	58,  // 137: homeport.shard.Watch.periods:type_name -> homeport.shard.WatchPeriod
-	59,  // 138: homeport.shard.Watch.forks:type_name -> homeport.shard.Fork
-	64,  // 139: homeport.shard.Fork.parted_at:type_name -> homeport.shard.LogEnds
-	98,  // 140: homeport.shard.State.shard_state:type_name -> homeport.ownership.ShardState
-	70,  // 141: homeport.shard.State.takeovers:type_name -> homeport.shard.TakeoverRecord
-	71,  // 142: homeport.shard.State.orders:type_name -> homeport.shard.OrderRecord
-	71,  // 143: homeport.shard.State.peer_orders:type_name -> homeport.shard.OrderRecord
-	73,  // 144: homeport.shard.State.losses:type_name -> homeport.shard.LossRecord
-	72,  // 145: homeport.shard.State.milestones:type_name -> homeport.shard.Milestone
-	69,  // 146: homeport.shard.State.held_generations:type_name -> homeport.shard.HeldGenerations
-	68,  // 147: homeport.shard.State.generation_ends:type_name -> homeport.shard.GenerationEnd
-	64,  // 148: homeport.shard.State.keys_due:type_name -> homeport.shard.LogEnds
-	64,  // 149: homeport.shard.State.keys_expiring:type_name -> homeport.shard.LogEnds
-	64,  // 150: homeport.shard.State.keys_expired:type_name -> homeport.shard.LogEnds
-	65,  // 151: homeport.shard.State.outbox_keys:type_name -> homeport.shard.KeyAges
-	65,  // 152: homeport.shard.State.inbox_keys:type_name -> homeport.shard.KeyAges
-	64,  // 153: homeport.shard.State.keys_unguarded:type_name -> homeport.shard.LogEnds
-	66,  // 154: homeport.shard.State.key_doubts:type_name -> homeport.shard.KeyDoubts
-	36,  // 155: homeport.shard.State.purges:type_name -> homeport.shard.Purge
-	38,  // 156: homeport.shard.State.log_purges:type_name -> homeport.shard.LogPurge
-	38,  // 157: homeport.shard.State.logs_purged:type_name -> homeport.shard.LogPurge
-	38,  // 158: homeport.shard.State.blanking:type_name -> homeport.shard.LogPurge
-	64,  // 159: homeport.shard.State.blanked:type_name -> homeport.shard.LogEnds
-	101, // 160: homeport.shard.State.loss:type_name -> homeport.v1.LossWindow
-	14,  // 161: homeport.shard.State.backlog:type_name -> homeport.shard.Backlog
-	63,  // 162: homeport.shard.State.replay:type_name -> homeport.shard.Replay
-	25,  // 163: homeport.shard.State.lost_entries:type_name -> homeport.shard.LostEntries
-	62,  // 164: homeport.shard.State.leftovers:type_name -> homeport.shard.Leftover
-	64,  // 165: homeport.shard.Leftover.dropped:type_name -> homeport.shard.LogEnds
-	67,  // 166: homeport.shard.KeyAges.brackets:type_name -> homeport.shard.KeyBracket
-	64,  // 167: homeport.shard.KeyDoubts.through:type_name -> homeport.shard.LogEnds
-	64,  // 168: homeport.shard.GenerationEnd.logs:type_name -> homeport.shard.LogEnds
-	101, // 169: homeport.shard.TakeoverRecord.loss:type_name -> homeport.v1.LossWindow
-	77,  // 170: homeport.shard.TakeoverRecord.claim_rule:type_name -> homeport.shard.ClaimRule
-	104, // 171: homeport.shard.LossRecord.loss:type_name -> homeport.v1.Loss
-	73,  // 172: homeport.shard.Losses.records:type_name -> homeport.shard.LossRecord
-	105, // 173: homeport.shard.SetIndex.definition:type_name -> homeport.v1.IndexDefinition
-	81,  // 174: homeport.shard.SetIndex.step:type_name -> homeport.shard.IndexStep
-	80,  // 175: homeport.shard.SetIndex.request:type_name -> homeport.shard.IndexRequest
-	106, // 176: homeport.shard.IndexRequest.asked:type_name -> homeport.v1.NamedIndex
-	81,  // 177: homeport.shard.IndexRequest.step:type_name -> homeport.shard.IndexStep
-	89,  // 178: homeport.shard.Expire.rows:type_name -> homeport.shard.IndexRow
-	84,  // 179: homeport.shard.Indexes.all:type_name -> homeport.shard.Index
-	105, // 180: homeport.shard.Index.definition:type_name -> homeport.v1.IndexDefinition
-	94,  // 181: homeport.shard.Index.defined_in:type_name -> homeport.v1.Region
-	94,  // 182: homeport.shard.Index.built_in:type_name -> homeport.v1.Region
-	87,  // 183: homeport.shard.IndexChanges.changes:type_name -> homeport.shard.Indexing
-	86,  // 184: homeport.shard.IndexChanges.decided:type_name -> homeport.shard.IndexDecision
-	86,  // 185: homeport.shard.IndexChanges.settled:type_name -> homeport.shard.IndexDecision
-	33,  // 186: homeport.shard.IndexDecision.tenant:type_name -> homeport.shard.Identity
-	105, // 187: homeport.shard.IndexDecision.definition:type_name -> homeport.v1.IndexDefinition
-	84,  // 188: homeport.shard.Indexing.was:type_name -> homeport.shard.Index
-	84,  // 189: homeport.shard.Indexing.now:type_name -> homeport.shard.Index
-	89,  // 190: homeport.shard.IndexRows.removed:type_name -> homeport.shard.IndexRow
-	89,  // 191: homeport.shard.IndexRows.added:type_name -> homeport.shard.IndexRow
-	192, // [192:192] is the sub-list for method output_type
-	192, // [192:192] is the sub-list for method input_type
-	192, // [192:192] is the sub-list for extension type_name
-	192, // [192:192] is the sub-list for extension extendee
-	0,   // [0:192] is the sub-list for field type_name
+	41,  // 126: homeport.shard.Handover.numbers:type_name -> homeport.shard.NumbersChange
+	103, // 127: homeport.shard.Resolution.state:type_name -> homeport.v1.StrandedState
+	53,  // 128: homeport.shard.Resolution.beneath:type_name -> homeport.shard.Beneath
+	32,  // 129: homeport.shard.Item.write:type_name -> homeport.shard.Entry
+	94,  // 130: homeport.shard.Item.origin:type_name -> homeport.v1.Region
+	103, // 131: homeport.shard.Item.state:type_name -> homeport.v1.StrandedState
+	53,  // 132: homeport.shard.Item.beneath:type_name -> homeport.shard.Beneath
+	98,  // 133: homeport.shard.Item.known:type_name -> homeport.ownership.ShardState
+	48,  // 134: homeport.shard.Item.keys:type_name -> homeport.shard.KeyList
+	94,  // 135: homeport.shard.Item.first_home:type_name -> homeport.v1.Region
+	55,  // 136: homeport.shard.Item.diverged:type_name -> homeport.shard.Diverged
+	103, // 137: homeport.shard.ItemOutline.state:type_name -> homeport.v1.StrandedState
+	58,  // 138: homeport.shard.Watch.periods:type_name -> homeport.shard.WatchPeriod
+	59,  // 139: homeport.shard.Watch.forks:type_name -> homeport.shard.Fork
+	64,  // 140: homeport.shard.Fork.parted_at:type_name -> homeport.shard.LogEnds
+	98,  // 141: homeport.shard.State.shard_state:type_name -> homeport.ownership.ShardState
+	70,  // 142: homeport.shard.State.takeovers:type_name -> homeport.shard.TakeoverRecord
+	71,  // 143: homeport.shard.State.orders:type_name -> homeport.shard.OrderRecord
+	71,  // 144: homeport.shard.State.peer_orders:type_name -> homeport.shard.OrderRecord
+	73,  // 145: homeport.shard.State.losses:type_name -> homeport.shard.LossRecord
+	72,  // 146: homeport.shard.State.milestones:type_name -> homeport.shard.Milestone
+	69,  // 147: homeport.shard.State.held_generations:type_name -> homeport.shard.HeldGenerations
+	68,  // 148: homeport.shard.State.generation_ends:type_name -> homeport.shard.GenerationEnd
+	64,  // 149: homeport.shard.State.keys_due:type_name -> homeport.shard.LogEnds
+	64,  // 150: homeport.shard.State.keys_expiring:type_name -> homeport.shard.LogEnds
+	64,  // 151: homeport.shard.State.keys_expired:type_name -> homeport.shard.LogEnds
+	65,  // 152: homeport.shard.State.outbox_keys:type_name -> homeport.shard.KeyAges
+	65,  // 153: homeport.shard.State.inbox_keys:type_name -> homeport.shard.KeyAges
+	64,  // 154: homeport.shard.State.keys_unguarded:type_name -> homeport.shard.LogEnds
+	66,  // 155: homeport.shard.State.key_doubts:type_name -> homeport.shard.KeyDoubts
+	36,  // 156: homeport.shard.State.purges:type_name -> homeport.shard.Purge
+	38,  // 157: homeport.shard.State.log_purges:type_name -> homeport.shard.LogPurge
+	38,  // 158: homeport.shard.State.logs_purged:type_name -> homeport.shard.LogPurge
+	38,  // 159: homeport.shard.State.blanking:type_name -> homeport.shard.LogPurge
+	64,  // 160: homeport.shard.State.blanked:type_name -> homeport.shard.LogEnds
+	101, // 161: homeport.shard.State.loss:type_name -> homeport.v1.LossWindow
+	14,  // 162: homeport.shard.State.backlog:type_name -> homeport.shard.Backlog
+	63,  // 163: homeport.shard.State.replay:type_name -> homeport.shard.Replay
+	25,  // 164: homeport.shard.State.lost_entries:type_name -> homeport.shard.LostEntries
+	62,  // 165: homeport.shard.State.leftovers:type_name -> homeport.shard.Leftover
+	64,  // 166: homeport.shard.Leftover.dropped:type_name -> homeport.shard.LogEnds
+	67,  // 167: homeport.shard.KeyAges.brackets:type_name -> homeport.shard.KeyBracket
+	64,  // 168: homeport.shard.KeyDoubts.through:type_name -> homeport.shard.LogEnds
+	64,  // 169: homeport.shard.GenerationEnd.logs:type_name -> homeport.shard.LogEnds
+	101, // 170: homeport.shard.TakeoverRecord.loss:type_name -> homeport.v1.LossWindow
+	77,  // 171: homeport.shard.TakeoverRecord.claim_rule:type_name -> homeport.shard.ClaimRule
+	104, // 172: homeport.shard.LossRecord.loss:type_name -> homeport.v1.Loss
+	73,  // 173: homeport.shard.Losses.records:type_name -> homeport.shard.LossRecord
+	105, // 174: homeport.shard.SetIndex.definition:type_name -> homeport.v1.IndexDefinition
+	81,  // 175: homeport.shard.SetIndex.step:type_name -> homeport.shard.IndexStep
+	80,  // 176: homeport.shard.SetIndex.request:type_name -> homeport.shard.IndexRequest
+	106, // 177: homeport.shard.IndexRequest.asked:type_name -> homeport.v1.NamedIndex
+	81,  // 178: homeport.shard.IndexRequest.step:type_name -> homeport.shard.IndexStep
+	89,  // 179: homeport.shard.Expire.rows:type_name -> homeport.shard.IndexRow
+	84,  // 180: homeport.shard.Indexes.all:type_name -> homeport.shard.Index
+	105, // 181: homeport.shard.Index.definition:type_name -> homeport.v1.IndexDefinition
+	94,  // 182: homeport.shard.Index.defined_in:type_name -> homeport.v1.Region
+	94,  // 183: homeport.shard.Index.built_in:type_name -> homeport.v1.Region
+	87,  // 184: homeport.shard.IndexChanges.changes:type_name -> homeport.shard.Indexing
+	86,  // 185: homeport.shard.IndexChanges.decided:type_name -> homeport.shard.IndexDecision
+	86,  // 186: homeport.shard.IndexChanges.settled:type_name -> homeport.shard.IndexDecision
+	33,  // 187: homeport.shard.IndexDecision.tenant:type_name -> homeport.shard.Identity
+	105, // 188: homeport.shard.IndexDecision.definition:type_name -> homeport.v1.IndexDefinition
+	84,  // 189: homeport.shard.Indexing.was:type_name -> homeport.shard.Index
+	84,  // 190: homeport.shard.Indexing.now:type_name -> homeport.shard.Index
+	89,  // 191: homeport.shard.IndexRows.removed:type_name -> homeport.shard.IndexRow
+	89,  // 192: homeport.shard.IndexRows.added:type_name -> homeport.shard.IndexRow
+	193, // [193:193] is the sub-list for method output_type
+	193, // [193:193] is the sub-list for method input_type
+	193, // [193:193] is the sub-list for extension type_name
+	193, // [193:193] is the sub-list for extension extendee
+	0,   // [0:193] is the sub-list for field type_name
 }
 
 func init() { file_internal_core_shard_shardpb_shard_proto_init() }

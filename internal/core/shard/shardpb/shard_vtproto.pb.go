@@ -1992,6 +1992,7 @@ func (m *Handover) CloneVT() *Handover {
 	r.Creation = m.Creation
 	r.ImportedEpochs = m.ImportedEpochs
 	r.ReplayedEpoch = m.ReplayedEpoch
+	r.Numbers = m.Numbers.CloneVT()
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -8800,6 +8801,20 @@ func (m *Handover) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Numbers != nil {
+		size, err := m.Numbers.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x90
+		i--
+		dAtA[i] = 0xda
+	}
 	if m.ReplayedEpoch != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReplayedEpoch))
 		i--
@@ -14719,6 +14734,10 @@ func (m *Handover) SizeVT() (n int) {
 	}
 	if m.ReplayedEpoch != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ReplayedEpoch))
+	}
+	if m.Numbers != nil {
+		l = m.Numbers.SizeVT()
+		n += 3 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -28824,6 +28843,42 @@ func (m *Handover) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 2315:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Numbers", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Numbers == nil {
+				m.Numbers = &NumbersChange{}
+			}
+			if err := m.Numbers.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -50084,6 +50139,42 @@ func (m *Handover) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 2315:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Numbers", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Numbers == nil {
+				m.Numbers = &NumbersChange{}
+			}
+			if err := m.Numbers.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
