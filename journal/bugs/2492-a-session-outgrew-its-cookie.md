@@ -4,7 +4,7 @@
 
 **Cause.** It was JSON in base64, at 92 bytes a tenant, and most of those repeat from one tenant to the next.
 
-**Fix.** A session of over 2,000 bytes is compressed. One of 100 tenants on a cluster of one shard a region went from 9,188 bytes to 2,656. Tenants on many shards share less. Both forms are read.
+**Fix.** A session of over 2,000 bytes is compressed. One of 100 tenants on a cluster of one shard a region went from 9,188 bytes to 2,656. On the default cluster, whose many shards share less, it is 3,939, and 45 tenants take 2,082. Both forms are read.
 
 **What is left.** It still grows with each tenant. We would not drop the oldest tokens, since that hides a stranded write, nor raise an error, since a session may be kept anywhere. The guide gives the size.
 

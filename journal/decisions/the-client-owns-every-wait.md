@@ -38,6 +38,14 @@ With HTTP/1.1 a request holds a socket, so some bound is needed, and whatever is
 - **A lane for all retries.** In a cut it fills with doomed calls, and a local read that misses once starves behind them.
 - **Lanes for each region: chosen.** The node is chosen after the wait. Reads and writes are apart, and a third lane has what a cut holds: `latest`, a durability, and the kinds of request of a tenant that were last refused for want of the other region.
 
+One run of `AsyncClient` beside the default cluster, on three cores in all. No call failed, and the process ended with 110 open files.
+
+| Load | Result |
+|---|---|
+| 30,000 gathered gets | 12 s |
+| 350 adds a second, and its node frozen | The slowest took 3.4 s |
+| The same, and its region frozen | The slowest took 6.6 s |
+
 The first calls that a cut holds are in the usual lanes, until one of their kind has been refused.
 
 ## A slow upload
