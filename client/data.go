@@ -188,7 +188,8 @@ func (c *Client) endOfWalk(ctx context.Context, request *pb.ListRequest, err err
 	if _, own := c.List(ctx, probeOf(request)); cutOff(own) {
 		return own
 	}
-	return pb.Errorf(pb.Code_CODE_TRIMMED, "a failover has undone a write that an earlier page showed; begin the list again")
+	return pb.Errorf(pb.Code_CODE_TRIMMED,
+		"a failover has undone a write that an earlier page showed; begin the list again")
 }
 
 // CreateTenant returns once the tenant's owner can write it. It is safe to repeat, and its one option is

@@ -19,7 +19,7 @@
 //	crowd    makes as many adds at once as the value says
 //	hurry    gets the record, cancels each call that takes half a second, and goes on until one succeeds
 //	cancel   has that many callers get the record named by their number, and cancel calls at random
-//	linger   leaves that many followers of the tenant "quiet" under way, and as many repeats of a put of 1, in both regions
+//	linger   begins that many followers of the tenant "quiet", and as many repeats of a put that needs both regions
 //	close    closes the client, and gives the error of the first of those puts
 //	drain    reads the feed until it has caught up. The Go client has no such call
 //	export   gives the session; import takes one up. The Go client has neither

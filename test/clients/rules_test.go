@@ -154,7 +154,8 @@ func TestTheFarRegionDoesNotJudgeACredential(t *testing.T) {
 func TestAHigherSeqStandsOnlyForItsOwnSpan(t *testing.T) {
 	play(t, []cue{
 		saves("east", "a", 1, 9, "old"), saves("east", "b", 1, 10, "old"), saves("east", "c", 1, 5, "new"),
-		refuses("east", "b", 410, "lost", "Homeport-Token", "d", "Homeport-Epoch", "1", "Homeport-Seq", "6"), shows("east", "c", "1"),
+		refuses("east", "b", 410, "lost", "Homeport-Token", "d", "Homeport-Epoch", "1", "Homeport-Seq", "6"),
+		shows("east", "c", "1"),
 		shows("east", "d", "1"), shows("east", "c", "1"),
 		shows("east", "d", "1"),
 	}, func(a apps, _ *stage) {
@@ -191,7 +192,9 @@ func TestBehindAGatewayTheOwnerIsAskedAboutAnEarlierWrite(t *testing.T) {
 }
 
 func TestAGarbledAnswerLeavesTheOutcomeUnknown(t *testing.T) {
-	play(t, []cue{shows("east", "", `{"token": "a`)}, func(a apps, _ *stage) { a.failUnsure(put("k", "1"), "unavailable") })
+	play(t, []cue{shows("east", "", `{"token": "a`)}, func(a apps, _ *stage) {
+		a.failUnsure(put("k", "1"), "unavailable")
+	})
 }
 
 func TestAnUnconfirmedReadDoesNotWaitForARegionThatWasJustSilent(t *testing.T) {

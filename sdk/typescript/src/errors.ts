@@ -152,7 +152,7 @@ export class ClosedError extends HomeportError {
 
 /**
  * The call's signal has ended a write that may have been applied. The signal's reason is the `cause`, and gives this
- * its `name`. Any other call throws the reason itself, which many may share, and which so cannot carry one's doubt.
+ * its `name`. Any other call throws the reason itself, which many calls may share.
  */
 export class AbortedError extends HomeportError {
   static override readonly code = "aborted";

@@ -1,7 +1,7 @@
 // JSON that changes no value, so that any document can be read, edited and saved again.
 //
-// Node 20's JSON cannot show a number's text. So such a number is read as a string that begins with a random mark, which
-// no document can have been written to contain.
+// Node 20's JSON cannot show a number's text. So such a number is read as a string that begins with a random mark,
+// which no document can have been written to contain.
 
 import { randomUUID } from "node:crypto";
 import { InvalidError, UnavailableError } from "./errors.js";
@@ -75,7 +75,7 @@ function parse(text: string): unknown {
   return root[0];
 }
 
-/** Returns a value's JSON, or throws InvalidError if any part of it has none. A member that is undefined is left out. */
+/** Returns a value's JSON, or throws InvalidError if any part of it has none. An undefined member is left out. */
 export function encode(value: unknown): string {
   try {
     return isPlain(value, plainDepth) ? JSON.stringify(value) : spell(value);

@@ -159,7 +159,7 @@ interface Read {
   deadline: number;
 }
 
-/** Returns what a region says of a write, or undefined. The question is a list of no records, so any line carries it. */
+/** Returns what a region says of a write, or undefined. The question is a list of no records, so it is quick. */
 async function ask(read: Read, via: Region, latest: boolean, write: Write): Promise<Answer | undefined> {
   const path = `/v1/tenants/${segment("a tenant", read.tenant)}/records${query({ prefix: "~~~", limit: 1, latest })}`;
   const timeoutMs = Math.min(questionTimeoutMs, read.deadline - performance.now());
