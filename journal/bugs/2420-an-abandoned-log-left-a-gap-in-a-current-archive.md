@@ -4,9 +4,9 @@
 
 **Cause.** The tick that first abandons a log trimmed it to its very end, with what no consumer had read yet.
 
-**Fix.** From level 5 it trims the older half of what is owed, which is enough to have the peer re-seeded. The rest goes with the replay window, as later entries already did.
+**Fix.** From level 5 it trims the older half of what is owed, which is enough to have the peer re-seeded. Of the rest it keeps what the replay window can hold, as it already did of later entries.
 
-**Cost.** Half of the budget's room comes back only as the window passes it. A consumer that is behind by more than half of the outage's writes still gets resets, as `--log-budget` allows.
+**Cost.** A consumer that is behind by more than half of the outage's writes still gets resets, as `--log-budget` allows.
 
 **Test.** `TestAConsumerThatIsOneWriteBehindOutlastsTheAbandoningOfALog`.
 

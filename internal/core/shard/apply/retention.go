@@ -53,7 +53,7 @@ func (ap *Applier) tick(c *Change, t *shardpb.Tick) {
 		ap.undos.raiseUndoFloor(c, a.Outbox.End)
 		ap.undos.dropUndos(c)
 		if !again { // Later entries stay for the replay window, or the change feed would be nothing but resets.
-			ap.logs.trim(c, c.Here, c.abandonedThrough())
+			ap.logs.trim(c, c.Here, c.abandonedThrough(logged, t.WindowBytes))
 		}
 	}
 
@@ -74,13 +74,16 @@ func (ap *Applier) tick(c *Change, t *shardpb.Tick) {
 }
 
 // abandonedThrough returns how far an outbox is trimmed as it is abandoned. To drop the older half of what is owed is
-// enough to have the peer re-seeded. Consumers may still be reading the rest, which goes as the replay window passes it.
-func (c *Change) abandonedThrough() uint64 {
+// enough to have the peer re-seeded. Consumers may still be reading the rest, so what the replay window can hold of it stays.
+func (c *Change) abandonedThrough(logged, windowBytes uint64) uint64 {
 	end := c.ShardState.Outbox.End
 	if !c.Allows(release.AbandonsOlderHalf) {
 		return end
 	}
-	return end - (end-min(KnownDelivered(c.State), end))/2
+	half := end - (end-min(KnownDelivered(c.State), end))/2
+	fits := func(m *shardpb.Milestone) bool { return logged-m.LoggedBytes <= windowBytes }
+	oldest := c.State.Milestones[slices.IndexFunc(c.State.Milestones, fits)] // This tick's own does.
+	return max(half, oldest.OutboxEnd)
 }
 
 // addMilestone notes where the logs end, and returns the bytes that have ever been logged.
