@@ -38,6 +38,7 @@ sketch that we began from, and *the peak* is [benchmarks/workloads/peak.json](..
 - [One write, one fate](decisions/one-write-one-fate.md): replays and discards across successive takeovers, and a stranded write that came back
 - [Safe writes](decisions/safe-writes.md): one rule for the feed, for callers, and for creations and quotas
 - [Indexes](decisions/indexes.md): rows in the write's own entry, and why they are no hidden records
+- [An index is defined as a write is made](decisions/index-requests.md): a key, an identity, and all or nothing
 - [Expiry](decisions/expiry.md): a sweep by the leader, the second latest calendar, and why a stranded one is not filed
 - [Dividing package shard](decisions/dividing-shard.md): five packages by type, and how a move was shown to change nothing
 - [Numbers](decisions/numbers.md): why a sequence gives no number twice, with nothing to do at a takeover, and where that ends
@@ -46,6 +47,7 @@ sketch that we began from, and *the peak* is [benchmarks/workloads/peak.json](..
 - [The change feed](decisions/the-change-feed.md): a cursor of two offsets a shard, and resets that wait for the logs
 - [The ledger says what will happen](decisions/the-ledger-says-what-will-happen.md): a conflict comes from a rehearsal, and force passes no condition of an add
 - [No add rests on an override](decisions/no-add-rests-on-an-override.md)
+- [A replay never makes a guard true again](decisions/a-replay-never-makes-a-guard-true.md): every small history against an oracle, and one rule
 - [Reconciling in bulk](decisions/reconciling-in-bulk.md): steps that judge as one replay does, and a summary by trial
 - [A cheaper replay](decisions/a-cheaper-replay.md): what a step remembers and prefetches, and what is left in filing
 - [Deleting a tenant](decisions/deleting-a-tenant.md): an order that nothing undoes, a tombstone that can be, and a purge that waits for both regions
@@ -105,6 +107,7 @@ sketch that we began from, and *the peak* is [benchmarks/workloads/peak.json](..
 - [Following the load](decisions/following-the-load.md): leaderships that come to rest, and which shard leaves a busy cell (*superseded*)
 - [Who leads a shard](decisions/who-leads.md): one policy in place of five rules, and why the first balancer went (*partly superseded*)
 - [One judgement of a node's health](decisions/one-judgement-of-health.md): telling a sick node from a busy one, and giving up a move
+- [Judging a leader by its progress](decisions/judging-a-leader-by-its-progress.md): the work that gets done, in place of a list of timed calls
 - [Lasting imbalance](decisions/lasting-imbalance.md): shards move for load and size again, copies go side by side, and a rebuild fills no disk
 - [A full disk, and a small budget](decisions/a-full-disk-and-a-small-budget.md): a reserve to start in, and where 128 MiB went (*partly superseded*)
 - [Shedding load](decisions/shedding-load.md): refusing early, at the expense of whoever floods (*superseded*)
@@ -160,8 +163,10 @@ sketch that we began from, and *the peak* is [benchmarks/workloads/peak.json](..
 - [A moment that a replica holds](decisions/a-moment-that-a-replica-holds.md): streaming a large, busy tenant, for backups and for the feed
 - [The feed as a source of events](decisions/the-feed-as-events.md): a lag that trusts no date, resets only for what changed, and a day of logs
 - [The archive](decisions/the-archive.md): generations of the feed in files that are written once, and a time as one `seq`
+- [A tenant is restored whole](decisions/a-tenant-is-restored-whole.md): its settings too, with every obstacle found before the first write
 - [A cluster on one machine](decisions/local-cluster.md): a link that can be cut without root, and no process left behind
 - [Clients in other languages](decisions/clients-in-other-languages.md): Python and TypeScript over HTTP, and a cluster for tests in a second
+- [The client owns every wait](decisions/the-client-owns-every-wait.md): one deadline, and a node that is chosen only when the call can be sent
 - [Feature levels and rolling upgrades](decisions/feature-levels.md): one number for the wire and the disk, raised by an operator in two steps
 - [Upgrading from the first release](decisions/upgrading-from-the-first-release.md): both regions stop, and nothing is rewritten
 - [A process and its surroundings](decisions/a-process-and-its-surroundings.md): planned stops, file descriptors, and a region that answers only pings
@@ -831,13 +836,27 @@ what that cost, which test shows it and who found it.
 - [2301. Gates asked for the newest level](bugs/2301-gates-asked-for-the-newest-level.md)
 - [2302. Expiry deleted a record whose time was put off](bugs/2302-expiry-deleted-a-record-whose-time-was-put-off.md)
 - [2303. A rejoin revived an expiring index](bugs/2303-a-rejoin-revived-an-expiring-index.md)
+- [2304. The keyed repeat of an index's request acted again](bugs/2304-a-keyed-repeat-of-an-index-acted-again.md)
+- [2305. A refused creation defined an index](bugs/2305-a-refused-creation-defined-an-index.md)
+- [2306. Rival takeovers lost an index](bugs/2306-rival-takeovers-lost-an-index.md)
+- [2307. A redefined index had no second page, and no definition could be repeated in a cut](bugs/2307-a-redefined-index-had-no-second-page.md)
 - [2308. A replay made a guard true again](bugs/2308-a-replay-made-a-guard-true-again.md)
 - [2309. A record's deletion was redirected to its tenant](bugs/2309-a-records-deletion-was-redirected-to-its-tenant.md)
 - [2310. A word left out a running node](bugs/2310-a-word-left-out-a-running-node.md)
 - [2311. A tenant's token could end its numbers](bugs/2311-a-tenants-token-could-end-its-numbers.md)
 - [2314. A takeover misled a snapshot's reader, and a feed that began in a cut](bugs/2314-a-takeover-misled-snapshots-and-from-now.md)
+- [2315. An item said `quota` wrongly, another named nobody, and numbers skipped after moves](bugs/2315-three-small-wrong-answers.md)
 - [2316. Going back to 0.3.0 condemned a replica, and broke a gateway's list](bugs/2316-going-back-to-the-third-release.md)
 - [2317. A proposer rehearsed a replay on live state](bugs/2317-a-proposer-rehearsed-on-live-state.md)
+- [2320. A restore kept a later index and quota](bugs/2320-a-restore-kept-later-settings.md)
+- [2321. A restore deleted an earlier order that had been replayed](bugs/2321-a-restore-deleted-an-earlier-order.md)
+- [2322. A restore stopped halfway for a quota or an index](bugs/2322-a-restore-stopped-halfway.md)
+- [2323. The archive deleted what it could restore](bugs/2323-the-archive-deleted-what-it-could-restore.md)
+- [2324. A change of quota during a copy made a tenant unrestorable](bugs/2324-a-quota-spoiled-a-copy.md)
+- [2325. A restore repeated numbers and epochs](bugs/2325-a-restore-repeated-numbers-and-epochs.md)
+- [2326. The archive said more than its folder had](bugs/2326-the-archive-said-more-than-it-had.md)
+- [2327. An import ignored some of its input](bugs/2327-an-import-ignored-fields.md)
+- [2328. The runbook undid good writes, and a repeat confirmed an order that was gone](bugs/2328-the-runbook-undid-good-writes.md)
 - [2330. Forked workers got each other's records](bugs/2330-forked-workers-got-each-others-records.md)
 - [2331. A query missed the Go client's own writes](bugs/2331-a-query-missed-the-clients-own-writes.md)
 - [2332. TypeScript saved other values than it was given](bugs/2332-typescript-saved-other-values-than-it-was-given.md)
@@ -848,16 +867,41 @@ what that cost, which test shows it and who found it.
 - [2337. One document stopped a consumer of the feed](bugs/2337-one-document-stopped-a-consumer-of-the-feed.md)
 - [2338. The manual taught wrong results](bugs/2338-the-manual-taught-wrong-results.md)
 - [2340. A rejoin of many shards stopped for good](bugs/2340-a-rejoin-of-many-shards-stopped-for-good.md)
+- [2341. One sick leader stopped its shards](bugs/2341-one-sick-leader-stopped-its-shards.md)
 - [2342. One damaged byte at the witness fenced both regions](bugs/2342-one-damaged-byte-at-the-witness-fenced-both-regions.md)
 - [2345. Compressed calls escaped the memory budget](bugs/2345-compressed-calls-escaped-the-memory-budget.md)
 - [2346. Repeated names stalled an indexed shard](bugs/2346-repeated-names-stalled-an-indexed-shard.md)
+- [2347. An index's build took the disks' last room](bugs/2347-a-build-took-the-last-room.md)
+- [2348. Listings of the ledger passed the memory budget](bugs/2348-listings-of-the-ledger-passed-the-budget.md)
 - [2350. `verify` gave up on a busy cluster](bugs/2350-verify-gave-up-on-a-busy-cluster.md)
+- [2354. A successor was excused for ever](bugs/2354-a-successor-was-excused-for-ever.md)
+- [2356. A creation with two indexes was refused over gRPC](bugs/2356-a-creation-with-two-indexes-was-refused-over-grpc.md)
 - [2358. One caller's request ended another's](bugs/2358-one-callers-request-ended-anothers.md)
 - [2359. A flood had a gateway refuse its neighbour](bugs/2359-a-flood-had-a-gateway-refuse-its-neighbour.md)
+- [2401. A takeover waited for other shards' index builds](bugs/2401-a-takeover-waited-for-index-builds.md)
+- [2402. A ready unique index took a duplicate after a takeover](bugs/2402-a-ready-index-took-a-duplicate.md)
+- [2403. An index's build outran the link](bugs/2403-a-build-outran-the-link.md)
+- [2404. A mended tenant was restored stale](bugs/2404-a-mended-tenant-was-restored-stale.md)
+- [2405. An earlier copy passed for a witness of a lost file](bugs/2405-an-earlier-copy-was-a-witness.md)
+- [2406. A backup joined old indexes to new records](bugs/2406-a-backup-joined-old-indexes-to-new-records.md)
+- [2407. The archive deleted its last copy of a damaged tenant](bugs/2407-the-last-copy-of-a-damaged-tenant-was-deleted.md)
+- [2408. One unreadable file stopped the archive](bugs/2408-an-unreadable-file-stopped-the-archive.md)
+- [2409. The archive's end went back when a region died](bugs/2409-the-archives-end-went-back.md)
+- [2410. A list reported another's stranded write](bugs/2410-a-list-reported-anothers-stranded-write.md)
+- [2411. Python hid a write that was made](bugs/2411-python-hid-a-write-that-was-made.md)
+- [2412. One failover was reported again and again](bugs/2412-one-failover-was-reported-again-and-again.md)
+- [2413. An old outage kept a client in a silent region](bugs/2413-an-old-outage-kept-a-client-in-a-silent-region.md)
+- [2414. A session behind a gateway could not read in a cut](bugs/2414-a-session-behind-a-gateway-could-not-read-in-a-cut.md)
+- [2415. A list with writes never ended on a narrow line](bugs/2415-a-list-with-writes-never-ended-on-a-narrow-line.md)
 - [2416. The directory's leader hid a cell from every node](bugs/2416-the-directorys-leader-hid-a-cell-from-all.md)
 - [2417. A node that cannot hear another cell's leader refuses that cell's requests](bugs/2417-a-node-that-cannot-hear-another-cells-leader.md)
+- [2419. A history went back after a change of quota](bugs/2419-history-went-back-after-a-change-of-quota.md)
 - [2420. An abandoned log left a gap in a current archive](bugs/2420-an-abandoned-log-left-a-gap-in-a-current-archive.md)
 - [2460. A later branch reopened an order whose goods were restocked](bugs/2460-a-later-branch-reopened-an-order.md)
+- [2461. A verdict of `quota` hid a stranded replay's conflict](bugs/2461-a-quota-hid-a-conflict.md)
+- [2490. A frozen client could make a write twice](bugs/2490-a-frozen-client-could-make-a-write-twice.md)
+- [2491. Each unconfirmed read waited for a silent region](bugs/2491-each-unconfirmed-read-waited-for-a-silent-region.md)
+- [2492. A session outgrew its cookie](bugs/2492-a-session-outgrew-its-cookie.md)
 
 ## Old words and new
 

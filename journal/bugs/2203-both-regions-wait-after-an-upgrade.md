@@ -1,9 +1,13 @@
 # 2203. Both regions wait after an upgrade amid faults
 
-**Open, and not traced.** The fault may be the product's or the checker's.
+**How it showed.** In seed 10132007401466 on a0370cc6, both regions stayed `fenced` and asked for `homeport recover`. The checker expected no need of an operator.
 
-**How it showed.** In seed 10132007401466, an upgrade with cuts and full disks, both regions stayed `fenced` and asked for `homeport recover`. The checker expected no need of an operator.
+**Cause.** It is the simulator's, and the upgrade had long ended. Two of East's nodes had restarted, and waited for the third, which was cut off. A fault then gave East `vouch region`. That word ends such a wait (`Host.Hurry`), so the directory went on without its third voter, and began a history that no other site recorded. West had just lost all its disks. So neither region could confirm the other, and the manual says that they then wait for an operator.
 
-**Test.** `TestAnUpgradeOnFullDisksNeedsNoOperator`, which is expected to fail.
+The simulator expects a new history after a word for the disks that comes while a machine is missing, but not after a word for the region. With both counted, the seed passes on a0370cc6.
+
+**Fix.** None. The seed's timing has since changed, and it passes as it is. We did not widen the simulator's excuse, since no seed now needs that. So a rare fresh seed may fail in this way again: look for `vouch region` beside a node that is cut off.
+
+**Test.** The seed is kept.
 
 **Found by** [fresh seeds](../findings/seeds-that-still-fail.md#not-traced).
