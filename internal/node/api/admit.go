@@ -25,6 +25,7 @@ type pass struct {
 	gone     <-chan struct{}
 	held     quota.Holding
 	operator bool // it holds the memory that is kept for operators
+	follows  bool // it holds the memory that is kept for consumers' requests (follower.go)
 	writes   bool
 	both     bool // a commit that may wait for both regions
 	hasToken bool // a get at or after a token
@@ -128,7 +129,10 @@ func fromOperator(caller *pb.Credential, request *pb.Request) bool {
 }
 
 func (s *Server) memoryOf(p *pass) *quota.Memory {
-	if p.operator {
+	switch {
+	case p.follows:
+		return s.followerMemory
+	case p.operator:
 		return s.operatorMemory
 	}
 	return s.memory
@@ -144,7 +148,7 @@ func (s *Server) passFor(caller *pb.Credential, request *pb.Request, encoded int
 		request: request, id: request.Id, tally: s.meter.tallyOf(request), operator: fromOperator(caller, request),
 		held:   quota.Holding{Account: account, Bytes: quota.Weight(request, encoded)},
 		writes: request.Writes(), both: request.GetCommit().MayAwaitOtherRegion(),
-		hasToken: hasToken(request), trace: s.traceOf(request),
+		hasToken: hasToken(request), trace: s.traceOf(request), follows: follows(request),
 		long: request.RecordsAsked() > limits.DefaultPageItems,
 	}
 }

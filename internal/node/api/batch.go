@@ -110,8 +110,10 @@ func (b *batch) handOver(passes []pass) {
 			tried = append(tried, request)
 		case request.GetWhoAmI() != nil && config.Upstream == nil:
 			b.answer(whoAmI(request.Id, b.caller))
+		case passes[i].follows:
+			b.follow(request)
 		case request.Wait() > 0:
-			b.poll(request)
+			b.poll(request, b.answer)
 		default:
 			requests = append(requests, request)
 		}
@@ -138,17 +140,21 @@ func (b *batch) start(requests []*pb.Request, reply func(*pb.Response)) {
 
 // poll starts a read that may wait, and cuts the wait short if the server stops. A node then refuses it, so that its
 // caller can wait elsewhere. A gateway asks again without the wait, since a stock client takes a refusal for a failure.
-func (b *batch) poll(request *pb.Request) {
+func (b *batch) poll(request *pb.Request, reply func(*pb.Response)) {
+	if request.Wait() == 0 {
+		b.start([]*pb.Request{request}, reply)
+		return
+	}
 	id := request.Id
-	cutShort := func() { b.answer(&pb.Response{Id: id, Body: &pb.Response_Error{Error: errStopping}}) }
+	cutShort := func() { reply(&pb.Response{Id: id, Body: &pb.Response_Error{Error: errStopping}}) }
 	if b.server.config.Upstream != nil {
 		again := withoutWait(request)
-		cutShort = func() { b.start([]*pb.Request{again}, b.answer) }
+		cutShort = func() { b.start([]*pb.Request{again}, reply) }
 	}
 	claim := context.AfterFunc(b.server.draining, cutShort)
 	b.start([]*pb.Request{request}, func(response *pb.Response) {
 		if claim() {
-			b.answer(response)
+			reply(response)
 		}
 	})
 }
@@ -208,7 +214,7 @@ func (b *batch) answerSized(response *pb.Response) int {
 	memory := s.memoryOf(p)
 	a := answer{Response: response, size: response.SizeVT(), held: p.held, memory: memory, toWrite: p.writes}
 	size := a.size
-	weight := min(b.copies*size+quota.DecodedWeight(response), max(size, memory.MostForAnAnswer()))
+	weight := b.weigh(response, size, memory)
 	switch more := (quota.Holding{Account: p.held.Account, Bytes: weight - p.held.Bytes}); {
 	case shedByBackend(a.GetError()):
 		a.held.Bytes = 0
@@ -235,6 +241,11 @@ func (b *batch) answerSized(response *pb.Response) int {
 	}
 	b.deliver(a)
 	return size
+}
+
+// weigh returns what an answer of so many bytes is charged.
+func (b *batch) weigh(response *pb.Response, size int, memory *quota.Memory) int {
+	return min(b.copies*size+quota.DecodedWeight(response), max(size, memory.MostForAnAnswer()))
 }
 
 // holdInPlaceOf fills a quota account's share for a second, in place of an answer that did not fit in it. The answer was made, and perhaps

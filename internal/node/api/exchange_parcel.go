@@ -25,6 +25,8 @@ type parcel struct {
 	// held is what the answers' quota accounts are charged in heldIn, until the parcel is handed over.
 	held   []quota.Holding
 	heldIn *quota.Memory
+	// heldElsewhere has what the answers hold in any other memory, and not their responses.
+	heldElsewhere []answer
 	// unpaid is what the connection is charged: at first for the answers that are not in held, and then for it all.
 	unpaid int
 	// uncharged is how much of those answers is yet to be charged for, which is done a few at a time.
@@ -107,10 +109,13 @@ func (p *parcel) add(a answer) {
 	if a.toWrite {
 		p.changes++
 	}
-	if a.held.Bytes > 0 && (p.heldIn == nil || p.heldIn == a.memory) {
+	switch {
+	case a.held.Bytes > 0 && (p.heldIn == nil || p.heldIn == a.memory):
 		p.held = append(p.held, a.held)
 		p.heldIn = a.memory
-	} else {
+	case a.held.Bytes > 0:
+		p.heldElsewhere = append(p.heldElsewhere, answer{held: a.held, memory: a.memory})
+	default:
 		a.release()
 		p.uncharged += a.size
 		if p.uncharged >= smallAnswer {
@@ -142,6 +147,9 @@ func (p *parcel) handOver() *parcel {
 	p.charge(cap(p.encoded))
 	if p.heldIn != nil {
 		p.heldIn.Release(p.held...)
+	}
+	for _, a := range p.heldElsewhere {
+		a.release()
 	}
 	return p
 }

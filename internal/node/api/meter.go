@@ -95,7 +95,7 @@ func (s *Server) registerQuotas(registry *prometheus.Registry) {
 		}
 	}
 	gauges("homeport_callers_memory_bytes", "Memory that callers are charged for.", "pool", map[string]func() int{
-		"requests": s.memory.Held, "operators": s.operatorMemory.Held,
+		"requests": s.memory.Held, "operators": s.operatorMemory.Held, "consumers": s.followerMemory.Held,
 		"connections": func() int { return int(s.connections.Known.Held()) },
 		"strangers":   func() int { return int(s.connections.Strangers.Held()) },
 	})

@@ -113,9 +113,12 @@ type Server struct {
 
 	// Operators have memory of their own, so that no flood of data stops them.
 	memory, operatorMemory *quota.Memory
-	connections            *conn.Table
-	memoryLines            *memoryLines
-	gate                   *gate.Gate
+	// followerMemory holds consumers' requests, and shortOfRoom counts those whose pages wait for memory (follower.go).
+	followerMemory *quota.Memory
+	shortOfRoom    accountCounts
+	connections    *conn.Table
+	memoryLines    *memoryLines
+	gate           *gate.Gate
 	// store is held, shared, while the backend is read. It is locked for good once the server has stopped.
 	store sync.RWMutex
 
@@ -160,8 +163,9 @@ func New(config Config) *Server {
 	s := &Server{
 		config: config, keyring: auth.NewKeyring(config.Backend, config.AdminToken), meter: newMeter(config.Registry), started: time.Now(),
 		memory: quota.NewMemory(config.MemoryBytes), operatorMemory: quota.NewMemory(operatorBytes),
-		memoryLines: newMemoryLines(),
-		tracer:      tracing.New(tracing.Config{Node: config.Node, Region: config.Region, Log: config.Log, Registry: config.Registry}),
+		followerMemory: quota.NewMemory(config.MemoryBytes / 2),
+		memoryLines:    newMemoryLines(),
+		tracer:         tracing.New(tracing.Config{Node: config.Node, Region: config.Region, Log: config.Log, Registry: config.Registry}),
 	}
 	if config.Upstream == nil {
 		s.reader, _ = config.Backend.(Reader)

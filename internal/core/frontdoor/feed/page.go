@@ -300,6 +300,7 @@ func (p *feedPage) send() {
 	behind := len(p.queue) > 0 || p.refusal != nil || slices.ContainsFunc(p.cursor.places, resets)
 	p.cursor.drained = !behind && len(p.items) > 0
 	page := &pb.ChangesResponse{Items: p.items, Behind: behind, Undone: p.undone, UnixMs: p.m.Wall().UnixMilli()}
+	p.items = nil // A shard that is late with its lag keeps p alive, and nobody is charged for that.
 	page.LagSeconds = p.lagSeconds()
 	if p.upgraded {
 		page.Next = p.cursor.spell(p.q, cursorVersion)

@@ -146,6 +146,18 @@ func DecodedWeight(response *pb.Response) int {
 	return ListWeight(messages, 0)
 }
 
+// placesWeight returns what a request for changes takes for the places of its shards. Each has a byte or more in a cursor.
+func placesWeight(q *pb.ChangesRequest) int {
+	const decodedPerByte = 128
+	switch {
+	case q.Cursor != "":
+		return min(surveyBytes, decodedPerByte*len(q.Cursor))
+	case q.GetTenant() != "":
+		return decodedPerByte
+	}
+	return surveyBytes / int(max(q.Partitions, 1))
+}
+
 // Weight returns the bytes to reserve for a request that had so many on the wire. They count three times, since
 // a write is also encoded, and then put in a packet or a log.
 func Weight(request *pb.Request, encoded int) int {
@@ -161,6 +173,8 @@ func Weight(request *pb.Request, encoded int) int {
 		weight += listBytes
 	case request.GetShardChanges() != nil:
 		weight += listBytes
+	case request.GetChanges() != nil:
+		weight += placesWeight(request.GetChanges())
 	case request.MayAskEveryShard():
 		weight += surveyBytes
 	}

@@ -1,0 +1,9 @@
+package mutants
+
+func init() {
+	mutants = append(mutants,
+		oneEdit("consumers: deliver a page that has no room",
+			"../node/api/follower.go", "if more.Bytes <= 0 {", "if true {",
+			catcher{"internal/node/api", "TestAPageThatDoesNotFitIsMadeOnceMoreWhenThereIsRoom"}),
+	)
+}
