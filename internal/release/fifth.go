@@ -31,3 +31,6 @@ const ResolversNamed = fifth
 
 // NumbersFollowMoves has a move bring its tenant's sequences up to date before the history forgets their epoch.
 const NumbersFollowMoves = fifth
+
+// ReportsOnReads has a node say that a read which was passed to it is still under way, so that its asker waits on.
+const ReportsOnReads = fifth

@@ -50,9 +50,11 @@ type Line[Q, A any, PQ Message[Q], PA Message[A]] struct {
 }
 
 type pending[A any] struct {
-	to      machine.Peer
-	done    func(*A)
-	timeout timeout
+	to   machine.Peer
+	done func(*A)
+	// takeReport, if set, sees each answer first, and says whether it was only a report that another is to come.
+	takeReport func(*A) bool
+	timeout    timeout
 }
 
 // queue is what is to be sent to one peer.
@@ -105,8 +107,16 @@ func (l *Line[Q, A, PQ, PA]) Ask(to machine.Peer, question *Q, deadline machine.
 
 // AskUntil is Ask with a deadline that may move.
 func (l *Line[Q, A, PQ, PA]) AskUntil(to machine.Peer, question *Q, until Until, done func(*A)) {
+	l.AskWithReports(to, question, until, nil, done)
+}
+
+// AskWithReports is AskUntil for a question whose server may answer several times. The answers for which takeReport
+// returns true are only reports, and the wait goes on.
+func (l *Line[Q, A, PQ, PA]) AskWithReports(
+	to machine.Peer, question *Q, until Until, takeReport func(*A) bool, done func(*A),
+) {
 	l.lastID++
-	id, p := l.lastID, &pending[A]{to: to, done: done}
+	id, p := l.lastID, &pending[A]{to: to, done: done, takeReport: takeReport}
 	l.waiting[id] = p
 	p.timeout.set(l.m, l.deadlines, until, func() { l.settle(id, nil) })
 	part := &callpb.Part{Id: id, Body: codec.Encode(PQ(question))}
@@ -125,11 +135,13 @@ func (l *Line[Q, A, PQ, PA]) GiveUp(on machine.Peer) {
 }
 
 func (l *Line[Q, A, PQ, PA]) settle(id uint64, answer *A) {
-	if a, ok := l.waiting[id]; ok {
-		delete(l.waiting, id)
-		a.timeout.cancel()
-		a.done(answer)
+	p := l.waiting[id]
+	if p == nil || answer != nil && p.takeReport != nil && p.takeReport(answer) {
+		return
 	}
+	delete(l.waiting, id)
+	p.timeout.cancel()
+	p.done(answer)
 }
 
 func (l *Line[Q, A, PQ, PA]) queue(to machine.Peer) *queue {
@@ -180,7 +192,7 @@ func (l *Line[Q, A, PQ, PA]) flush(q *queue) {
 	}
 	// A mere acknowledgement has no number, or two peers could acknowledge each other's for ever.
 	if q.packet.Acknowledged = q.received; q.window != nil && (q.size > 0 || q.packet.Urgent) {
-		q.packet.Number, q.packet.Urgent = q.window.launch(q.size, l.m.Now())
+		q.packet.Number, q.packet.Urgent = q.window.launch(q.size, q.packet.Urgent, l.m.Now())
 	}
 	l.m.Send(q.to, l.topic, codec.Encode(q.packet))
 	q.packet, q.size, q.throttle.Gap = nil, 0, l.gap(q.to)

@@ -71,6 +71,23 @@ func (l *Line[Q, A, PQ, PA]) AskInTurn(to machine.Peer, account quota.Account, q
 	})
 }
 
+// Receipt is for a caller that has just used its turn. It returns a function that reports whether all that has been sent to
+// the peer so far has arrived or is lost. Each no has the peer asked again, since only a later packet can show a loss.
+func (l *Line[Q, A, PQ, PA]) Receipt(to machine.Peer) (settled func() bool) {
+	q := l.queue(to)
+	number := q.window.number + 1
+	settled = func() bool {
+		if q.window.settled(number) {
+			return true
+		}
+		q.open().Urgent = true
+		q.throttle.Kick()
+		return false
+	}
+	settled()
+	return settled
+}
+
 func (l *Line[Q, A, PQ, PA]) giveTurns(q *queue) {
 	for !q.waiting.Empty() && q.hasRoom() {
 		account, before := q.waiting.Next(), q.window.flying+q.size

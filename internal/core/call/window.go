@@ -39,12 +39,19 @@ type flight struct {
 	urgent bool
 }
 
-// launch counts a packet as sent. A line that is far from filling its window asks for no packet that it would not get anyway.
-func (w *window) launch(bytes int, now machine.Instant) (number uint64, urgent bool) {
+// launch counts a packet as sent. Unless an acknowledgement is wanted, a line that is far from filling its window asks for
+// no packet that it would not get anyway.
+func (w *window) launch(bytes int, wanted bool, now machine.Instant) (number uint64, urgent bool) {
 	w.number, w.flying = w.number+1, w.flying+bytes
-	urgent = w.flying >= w.bytes/2
+	urgent = wanted || w.flying >= w.bytes/2
 	w.flights.PushBack(flight{sent: now, bytes: bytes, flying: w.flying, urgent: urgent})
 	return w.number, urgent
+}
+
+// settled reports whether a packet has been sent, and has arrived or is lost.
+func (w *window) settled(number uint64) bool {
+	later := int64(w.number - number)
+	return later >= int64(w.flights.Len())
 }
 
 // acknowledge notes that a packet has arrived. Those before it have too, or are lost.

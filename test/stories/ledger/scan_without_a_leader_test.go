@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"tidewell.dev/homeport/internal/core"
+	"tidewell.dev/homeport/internal/machine"
 	pb "tidewell.dev/homeport/proto/homeportv1"
-	"tidewell.dev/homeport/test/knownissue"
 	. "tidewell.dev/homeport/test/stories"
 )
 
@@ -64,7 +64,6 @@ func TestAScanThatIsOnlyDeclinedIsRefusedInSeconds(t *testing.T) {
 }
 
 func TestAScanOutlastsTheRestartOfTheNodeThatWasAsked(t *testing.T) {
-	knownissue.Expect(t, 2084, "has no answer")
 	c := NewClusterOf(t, 6, func(config *core.Config) { config.Shards = 4 })
 	c.Run(8 * time.Second)
 	victim := c.Nodes[East][3]
@@ -77,6 +76,33 @@ func TestAScanOutlastsTheRestartOfTheNodeThatWasAsked(t *testing.T) {
 	c.Run(time.Minute)
 	if !answered {
 		t.Error("the digest has no answer")
+	}
+}
+
+func TestAScanOutlastsTheLossOfItsQuestionOrItsAnswer(t *testing.T) {
+	for _, lost := range []string{"question", "answer"} {
+		t.Run(lost, func(t *testing.T) {
+			c := NewClusterOf(t, 6, func(config *core.Config) { config.Shards = 4 })
+			c.Run(8 * time.Second)
+			asker := c.Nodes[East][0].Machine.Self().Peer
+			dropped, drops := 0, false
+			c.Sent = func(from machine.Sender, to machine.Peer, topic machine.Topic, _ []byte) {
+				drops = topic == machine.TopicCall && (lost == "question" && from.Peer == asker || lost == "answer" && to == asker)
+				if drops {
+					dropped++
+				}
+			}
+			c.Blocked = func(_, _ machine.Peer) bool { return drops }
+			var response *pb.Response
+			digest := &pb.Request{Body: &pb.Request_Digest{Digest: &pb.DigestRequest{}}}
+			c.Nodes[East][0].Core.Submit("test", []*pb.Request{digest}, func(r *pb.Response) { response = r.CloneVT() })
+			c.Run(time.Second)
+			c.Heal()
+			c.Run(30 * time.Second)
+			if dropped == 0 || response.GetDigest() == nil {
+				t.Errorf("%d packets were lost, and the answer is %v", dropped, response)
+			}
+		})
 	}
 }
 

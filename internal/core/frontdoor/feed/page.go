@@ -219,7 +219,6 @@ func (p *feedPage) take(q *pb.ShardChangesRequest, askedAt machine.Instant, resp
 	p.bytes += int(part.Bytes)
 	p.spareBytes -= int(part.Bytes)
 	p.cursor.places[place] = part.Place
-	part.Place.Intact = part.Place.Intact && p.upgraded
 	p.noteLag(place, askedAt, response)
 	p.moved = p.moved || !bytes.Equal(appendPlace(nil, q.Place), appendPlace(nil, part.Place))
 	p.undone = p.undone || part.Undone

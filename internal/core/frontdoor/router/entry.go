@@ -134,7 +134,7 @@ func (r *Router) serveNear(from machine.Sender, q *routerpb.Question, answer fun
 		r.hearWord(q, answer)
 	case q.Body != nil && (int(q.Group) < len(r.local.shards) || q.Group == directoryGroup):
 		if j := (&job{Question: q, source: nearNode, expiry: machine.Instant(q.ClientExpiry), reply: answer}); !j.changes() {
-			j.asker = asker{r.peers.line, from.Peer}
+			j.asker, j.report = asker{r.peers.line, from.Peer}, reporterFor(q, answer)
 			r.jobs.start(j, timeoutOf(q))
 		} else if !r.peers.refuseIfLate(q, answer) {
 			r.jobs.start(j, machine.Instant(q.Expiry).Sub(r.m.Now()))
@@ -164,14 +164,24 @@ func (r *Router) serveRemote(w mirror.RemoteWrite, answer func(mirror.RemoteOutc
 
 // serveRemoteRead answers a read that the other region has passed on.
 func (r *Router) serveRemoteRead(from machine.Sender, q *routerpb.Question, answer func(*routerpb.Answer)) {
+	if q.GetRequest().GetShardChanges() != nil {
+		r.showRemoteBy(asker{r.remote.line, from.Peer}, q, answer)
+		return
+	}
 	if request := q.GetRequest(); remoteWeight(request) == 0 || q.Group != r.local.shardOf(request.Tenant()) {
 		answer(&routerpb.Answer{Declined: true})
 		return
 	}
-	r.jobs.start(&job{Question: q, source: remoteRegion, asker: asker{r.remote.line, from.Peer}, reply: answer}, min(timeoutOf(q), remoteTimeout))
+	j := &job{Question: q, source: remoteRegion, asker: asker{r.remote.line, from.Peer}, reply: answer}
+	j.report = reporterFor(q, answer)
+	r.jobs.start(j, min(timeoutOf(q), remoteTimeout))
 }
 
 func (r *Router) showRemote(from machine.Sender, q *routerpb.Question, answer func(*routerpb.Answer)) {
+	r.showRemoteBy(asker{r.remoteView.line, from.Peer}, q, answer)
+}
+
+func (r *Router) showRemoteBy(from asker, q *routerpb.Question, answer func(*routerpb.Answer)) {
 	request := q.GetRequest()
 	ofNodes := request.GetGetTenant() != nil || request.GetReadLog() != nil || request.GetDeletionQuery() != nil ||
 		request.GetShardChanges().GetPlace() != nil
@@ -185,10 +195,11 @@ func (r *Router) showRemote(from machine.Sender, q *routerpb.Question, answer fu
 		answer(&routerpb.Answer{Response: r.jobs.errNoMemory().Response()})
 		return
 	}
-	deadline := r.m.Now().Add(remoteViewWait)
+	now := r.m.Now()
+	read := passedRead{from, held, now, now.Add(remoteViewWait), answer, reporterFor(q, answer)}
 	do := func() {
 		r.Do(q.Actor, request, func(response *pb.Response) {
-			r.jobs.answerRead(asker{r.remoteView.line, from.Peer}, held, deadline, &routerpb.Answer{Response: response}, answer)
+			r.jobs.answerRead(read, &routerpb.Answer{Response: response})
 		})
 	}
 	if r.jobs.stepQueue.enter() {

@@ -39,6 +39,7 @@ type job struct {
 	*routerpb.Question // nil once answered
 	source             source
 	asker              asker // of a read from another node
+	report             reporter
 	account            quota.Account
 	began, deadline    machine.Instant
 	timeout            *machine.Deadline
@@ -93,6 +94,8 @@ type job struct {
 	inquired bool
 	// queued says that it has had to wait behind other writes, here, at a node that it was passed to, or on its way to the owner.
 	queued bool
+	// reportedHeld says that it has been held for the link, and its asker is being told so (underway.go).
+	reportedHeld bool
 	// roomy says that the fence last found no disk full.
 	roomy bool
 	// counted says that it is one of the dispatcher's openChanges, and holdsLead that it counts in holdingLead.
@@ -177,6 +180,7 @@ type dispatcher struct {
 	stepQueue    stepQueue
 	pauses       map[uint32]*pause // by group
 	passedMemory *quota.Memory     // of the requests that other nodes have passed on
+	reported     *quota.Memory     // counts the reads that are being reported on (underway.go)
 
 	// What a planned stop waits for (drain.go).
 	openChanges, holdingLead int

@@ -91,12 +91,23 @@ func (r *relay) ask(j *job, local *shard.Shard, to machine.Peer) {
 		}
 		r.peers.askInTime(to, j.Question, deadline, j.expiry, grace, passed)
 	} else {
-		if j.isScan() {
-			j.scanning = func() bool { return r.knowsUp(to) }
-		}
-		j.TimeoutMs, j.RemoteFloor = uint32(deadline.Sub(now).Milliseconds()), r.remote.floors[j.Group]
-		r.peers.line.Ask(to, j.Question, deadline, passed)
+		r.askForRead(j, to, deadline, passed)
 	}
+}
+
+func (r *relay) askForRead(j *job, to machine.Peer, deadline machine.Instant, passed func(*routerpb.Answer)) {
+	now := r.m.Now()
+	j.TimeoutMs, j.RemoteFloor = uint32(deadline.Sub(now).Milliseconds()), r.remote.floors[j.Group]
+	j.WantsReports = r.jobs.wantsReports()
+	q := &readQuestion{Question: j.Question, line: r.peers.line, to: to, deadline: deadline, patience: hopTimeout}
+	q.heard = func(*routerpb.Answer) { r.jobs.keepAlive(j) }
+	if j.isScan() {
+		j.scanning = func() bool { return r.knowsUp(to) }
+		if j.WantsReports {
+			q.deadline, q.patience = now.Add(scanSilence), scanSilence
+		}
+	}
+	q.ask(r.m, passed)
 }
 
 // hopDeadline returns by when one node must start on the job, and how much longer its answer is waited for. It leaves time

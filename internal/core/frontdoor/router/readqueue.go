@@ -28,6 +28,8 @@ type readQueue struct {
 	m           machine.Machine
 	usage       *quota.Usage
 	newPrefetch func() *storage.Prefetch
+	// held is told of each read that is held behind its flow's answers.
+	held func(*job)
 
 	waiting quota.Queue[reading]
 	scans   scanQueue
@@ -102,6 +104,7 @@ func (q *readQueue) nextRun() (run []reading) {
 		read, _ := q.waiting.Pop(q.waiting.Next())
 		if j, s := read.job, q.stalls[flow{read.job.asker, read.job.account}]; s != nil && s.bytes >= bulkyAnswer {
 			j.readingIn, j.reading = &s.held, s.held.Push(j.account, read)
+			q.held(j)
 		} else {
 			run = append(run, read)
 		}

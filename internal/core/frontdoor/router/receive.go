@@ -46,30 +46,52 @@ func (d *dispatcher) receive(j *job) {
 			d.passedMemory.Release(held)
 			reply(a)
 		} else {
-			d.answerRead(j.asker, held, j.deadline, a, reply)
+			d.answerRead(passedRead{j.asker, held, j.began, j.deadline, reply, j.report}, a)
 		}
 	}
 	d.inTurn(j, d.advance)
 }
 
+// passedRead is what is kept of another node's read until its answer has left.
+type passedRead struct {
+	asker
+	held            quota.Holding
+	began, deadline machine.Instant
+	reply           func(*routerpb.Answer)
+	report          reporter
+}
+
 // answerRead sends another node the answer to its read, in the quota account's turn, and gives back the job's memory once it has left.
 // An answer that would have to wait, and that its quota account has no memory for, is replaced by a refusal.
-func (d *dispatcher) answerRead(to asker, held quota.Holding, deadline machine.Instant, a *routerpb.Answer, reply func(*routerpb.Answer)) {
-	size := a.SizeVT()
-	line, left := to.line.ForAnswer(size), func() {}
-	if more := (quota.Holding{Account: held.Account, Bytes: size - held.Bytes}); more.Bytes > 0 && !line.HasRoom(to.peer) {
+func (d *dispatcher) answerRead(read passedRead, a *routerpb.Answer) {
+	size, held := a.SizeVT(), read.held
+	line, unstall := read.line.ForAnswer(size), func() {}
+	if more := (quota.Holding{Account: held.Account, Bytes: size - held.Bytes}); more.Bytes > 0 && !line.HasRoom(read.peer) {
 		if d.passedMemory.Reserve(more) {
-			held.Bytes, left = size, d.reads.holdReads(flow{to, held.Account}, size)
+			held.Bytes, unstall = size, d.reads.holdReads(flow{read.asker, held.Account}, size)
 		} else {
-			line, a = to.line, &routerpb.Answer{Response: d.errNoMemory().Response()}
+			line, a = read.line, &routerpb.Answer{Response: d.errNoMemory().Response()}
 		}
 	}
-	line.Await(to.peer, held.Account, call.By(deadline), func(room bool) {
-		if d.passedMemory.Release(held); room {
-			reply(a)
+	left := func() {
+		d.passedMemory.Release(held)
+		unstall()
+	}
+	if line != read.line && read.report != nil {
+		d.sendLarge(read, line, a, left)
+		return
+	}
+	line.Await(read.peer, held.Account, call.By(read.deadline), func(room bool) {
+		if room {
+			read.reply(a)
 		}
 		left()
 	})
+}
+
+func errLinkFull() *pb.Response {
+	return pb.Errorf(pb.Code_CODE_OVERLOADED,
+		"more pages wait to cross the link than it can carry; ask for fewer, or read in the other region").Response()
 }
 
 func (d *dispatcher) errNoMemory() *pb.Error {

@@ -18,7 +18,7 @@ import (
 // The answer is then the other region's own, and says so.
 
 const (
-	// remoteTimeout is how long one replica in the other region is given.
+	// remoteTimeout is how long one replica in the other region may be silent (underway.go).
 	remoteTimeout = 500 * time.Millisecond
 	// remoteTurn is how long reads go to one follower and not the other, so that they share packets.
 	remoteTurn = 50 * time.Millisecond
@@ -110,7 +110,8 @@ func (r *remoteReads) soughtFloor(group uint32, actor string, a *routerpb.Answer
 	}
 }
 
-// askRemote makes one attempt, if it may, and calls ended, unless it is nil, after that has been dealt with.
+// askRemote makes one attempt, if it may. It calls ended, unless that is nil, once: after the attempt has been dealt
+// with, or as soon as it is known to take long.
 func (r *remoteReads) askRemote(j *job, why *pb.Response, ended func(*routerpb.Answer)) bool {
 	weight := quota.Holding{Account: j.account, Bytes: remoteWeight(j.GetRequest())}
 	if weight.Bytes == 0 || j.source == remoteRegion || j.remoteHops >= remoteAttempts || !r.out.Fits(weight) {
@@ -123,6 +124,7 @@ func (r *remoteReads) askRemote(j *job, why *pb.Response, ended func(*routerpb.A
 	}
 	q := &routerpb.Question{
 		Actor: j.Actor, Group: j.Group, Body: j.Body, Floor: j.RemoteFloor, AskerTerm: s.ShardState().Term, TimeoutMs: uint32(remoteTimeout.Milliseconds()),
+		WantsReports: r.jobs.wantsReports(),
 	}
 	if j.source == client {
 		q.Floor = r.floors[j.Group]
@@ -141,15 +143,28 @@ func (r *remoteReads) askRemote(j *job, why *pb.Response, ended func(*routerpb.A
 	j.remoteHops++
 	r.jobs.enter(j, stageCrossing)
 	r.out.Charge(weight)
-	r.line.AskInTurn(to, j.account, q, r.m.Now().Add(remoteTimeout), func(a *routerpb.Answer) {
+	end := func(a *routerpb.Answer) {
+		if ended != nil {
+			ended(a)
+			ended = nil
+		}
+	}
+	due := r.m.Now().Add(remoteTimeout)
+	asked := &readQuestion{Question: q, line: r.line, to: to, deadline: due, patience: remoteTimeout}
+	asked.heard = func(report *routerpb.Answer) {
+		if report.Floor != 0 {
+			r.floors[q.Group] = report.Floor
+		}
+		r.jobs.keepAlive(j)
+		end(report)
+	}
+	asked.askInTurn(r.m, j.account, func(a *routerpb.Answer) {
 		r.out.Release(weight)
-		if a == nil {
+		if a == nil || r.m.Now() > due {
 			r.mirror.RemoteReadUnanswered()
 		}
 		r.passedRemote(j, latest, a)
-		if ended != nil {
-			ended(a)
-		}
+		end(a)
 	})
 	return true
 }

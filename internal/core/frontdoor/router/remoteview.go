@@ -25,7 +25,10 @@ type remoteView struct {
 	directory *directory.Service
 	lease     lease.Holder
 
-	line *line
+	jobs *dispatcher
+
+	// The feed's questions take the line of reads, on which a large answer holds up neither reports nor writes.
+	line, reads *line
 	// turn picks the holder of the remote directory to ask. It stays with one that answers, which keeps
 	// the connections few.
 	turn int
@@ -72,8 +75,15 @@ func (v *remoteView) ask(turn int, actor string, request *pb.Request, reply func
 		return
 	}
 	to := topology.Members[topology.Directory[turn%len(topology.Directory)]]
-	q := &routerpb.Question{Actor: actor, Body: &routerpb.Question_Request{Request: request}}
-	v.line.AskInTurn(to.Peer, quota.AccountFor(actor, request), q, v.m.Now().Add(remoteViewWait), func(a *routerpb.Answer) {
+	q := &readQuestion{
+		Question: &routerpb.Question{Actor: actor, Body: &routerpb.Question_Request{Request: request}},
+		line:     v.line, to: to.Peer, deadline: v.m.Now().Add(remoteViewWait),
+		patience: remoteTimeout, heard: func(*routerpb.Answer) {},
+	}
+	if request.GetShardChanges() != nil && v.jobs.wantsReports() {
+		q.line, q.WantsReports = v.reads, true
+	}
+	q.askInTurn(v.m, quota.AccountFor(actor, request), func(a *routerpb.Answer) {
 		response := a.GetResponse()
 		if response == nil {
 			v.turn, response = max(v.turn, turn+1), unreachable

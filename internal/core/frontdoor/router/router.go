@@ -132,6 +132,7 @@ func New(m machine.Machine, shards int, parts Parts) *Router {
 		m: m, deadlines: deadlines, lease: r.Lease, directory: r.Directory,
 		local: &r.local, fence: &r.fence, peers: &r.peers, reads: &r.reads, reader: &r.reader, writer: &r.writer, orderRunner: &r.orderRunner,
 		stepQueue: stepQueue{m: m, waiting: quota.Queue[func()]{Usage: r.Usage}}, pauses: map[uint32]*pause{}, passedMemory: quota.NewMemory(passedBytes),
+		reported: quota.NewMemory(mostReported),
 	}
 	r.writer = writer{
 		m: m, region: r.region, admission: r.Admission, lease: r.Lease, mirror: r.Mirror, usage: r.Usage, handoverBytes: r.HandoverBytes,
@@ -143,8 +144,8 @@ func New(m machine.Machine, shards int, parts Parts) *Router {
 		early: map[uint32][]*parked{},
 	}
 	r.reads = readQueue{
-		newPrefetch: r.newPrefetch,
-		m:           m, usage: r.Usage,
+		newPrefetch: r.newPrefetch, held: r.jobs.reportHeld,
+		m: m, usage: r.Usage,
 		waiting: quota.Queue[reading]{Usage: r.Usage}, idle: passedBytes / workerBytes, stalls: map[flow]*stall{},
 	}
 	r.orderRunner = orderRunner{m: m, region: r.region, directory: r.Directory, jobs: &r.jobs, relay: &r.relay}
@@ -173,6 +174,7 @@ func New(m machine.Machine, shards int, parts Parts) *Router {
 	}
 	r.remote.line.SendLargeAnswersBy(machine.TopicRemotePage)
 	r.remote.line.Patient = true
+	r.remoteView.reads, r.remoteView.jobs = r.remote.line, &r.jobs
 
 	r.status = status.New(m, status.Parts{
 		Router: carrier{r}, Fence: &r.fence, Directory: r.Directory, Lease: r.Lease, Mirror: r.Mirror,

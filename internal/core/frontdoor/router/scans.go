@@ -95,6 +95,8 @@ func (q *scanQueue) takeEquals(first reading) (equals []reading) {
 const (
 	scanCheckPeriod = 5 * time.Second
 	idleScanChecks  = 3
+	// scanSilence is how long a node that was passed a scan may send no report. It sends one at each check.
+	scanSilence = 5 * scanCheckPeriod / 2
 )
 
 func (j *job) isScan() bool { return j.GetRequest() != nil && j.GetRequest().Scans() }
@@ -109,6 +111,7 @@ func (d *dispatcher) watchScan(j *job, checksLeft int) {
 		case checksLeft == 0, d.m.Now() >= j.deadline:
 			d.expire(j)
 		default:
+			j.report.tell(0)
 			d.watchScan(j, checksLeft)
 		}
 	})

@@ -45,6 +45,8 @@ type Question struct {
 	Expiry int64  `protobuf:"varint,14,opt,name=expiry,proto3" json:"expiry,omitempty"`
 	// When the client gives up, at the least, on the same clock. Zero if it set no limit.
 	ClientExpiry int64 `protobuf:"varint,31,opt,name=client_expiry,json=clientExpiry,proto3" json:"client_expiry,omitempty"`
+	// Of a read: the asker takes answers that say under_way. From feature level 5.
+	WantsReports bool `protobuf:"varint,17,opt,name=wants_reports,json=wantsReports,proto3" json:"wants_reports,omitempty"`
 	// Types that are valid to be assigned to Body:
 	//
 	//	*Question_Request
@@ -158,6 +160,13 @@ func (x *Question) GetClientExpiry() int64 {
 		return x.ClientExpiry
 	}
 	return 0
+}
+
+func (x *Question) GetWantsReports() bool {
+	if x != nil {
+		return x.WantsReports
+	}
+	return false
 }
 
 func (x *Question) GetBody() isQuestion_Body {
@@ -463,7 +472,9 @@ type Answer struct {
 	BootId uint64 `protobuf:"fixed64,13,opt,name=boot_id,json=bootId,proto3" json:"boot_id,omitempty"`
 	Clock  int64  `protobuf:"varint,14,opt,name=clock,proto3" json:"clock,omitempty"`
 	// The shard has taken one step of a failback, and has more to take.
-	Unfinished    bool `protobuf:"varint,40,opt,name=unfinished,proto3" json:"unfinished,omitempty"`
+	Unfinished bool `protobuf:"varint,40,opt,name=unfinished,proto3" json:"unfinished,omitempty"`
+	// This is only a report that the read is under way, and its answer is still to come. It may have the floor.
+	UnderWay      bool `protobuf:"varint,17,opt,name=under_way,json=underWay,proto3" json:"under_way,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -673,6 +684,13 @@ func (x *Answer) GetUnfinished() bool {
 	return false
 }
 
+func (x *Answer) GetUnderWay() bool {
+	if x != nil {
+		return x.UnderWay
+	}
+	return false
+}
+
 // Delivery asks a shard's leader to answer once both regions have an entry.
 type Delivery struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -756,7 +774,7 @@ var File_internal_core_frontdoor_router_routerpb_router_proto protoreflect.FileD
 
 const file_internal_core_frontdoor_router_routerpb_router_proto_rawDesc = "" +
 	"\n" +
-	"4internal/core/frontdoor/router/routerpb/router.proto\x12\x0fhomeport.router\x1a'internal/core/shard/shardpb/shard.proto\x1a\x16homeportv1/admin.proto\x1a\x15homeportv1/data.proto\x1a\x19homeportv1/homeport.proto\"\x91\x05\n" +
+	"4internal/core/frontdoor/router/routerpb/router.proto\x12\x0fhomeport.router\x1a'internal/core/shard/shardpb/shard.proto\x1a\x16homeportv1/admin.proto\x1a\x15homeportv1/data.proto\x1a\x19homeportv1/homeport.proto\"\xb6\x05\n" +
 	"\bQuestion\x12\x14\n" +
 	"\x05actor\x18\x01 \x01(\tR\x05actor\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\rR\x05group\x12\x1d\n" +
@@ -769,7 +787,8 @@ const file_internal_core_frontdoor_router_routerpb_router_proto_rawDesc = "" +
 	"asker_term\x18\x10 \x01(\x04R\taskerTerm\x12\x17\n" +
 	"\aboot_id\x18\r \x01(\x06R\x06bootId\x12\x16\n" +
 	"\x06expiry\x18\x0e \x01(\x03R\x06expiry\x12#\n" +
-	"\rclient_expiry\x18\x1f \x01(\x03R\fclientExpiry\x120\n" +
+	"\rclient_expiry\x18\x1f \x01(\x03R\fclientExpiry\x12#\n" +
+	"\rwants_reports\x18\x11 \x01(\bR\fwantsReports\x120\n" +
 	"\arequest\x18\x04 \x01(\v2\x14.homeport.v1.RequestH\x00R\arequest\x12*\n" +
 	"\x04move\x18\x05 \x01(\v2\x14.homeport.shard.MoveH\x00R\x04move\x121\n" +
 	"\x06survey\x18\x06 \x01(\v2\x17.homeport.router.SurveyH\x00R\x06survey\x12\x1c\n" +
@@ -787,7 +806,7 @@ const file_internal_core_frontdoor_router_routerpb_router_proto_rawDesc = "" +
 	"\x06shards\x18\x01 \x03(\rR\x06shards\x12\x1d\n" +
 	"\n" +
 	"raft_terms\x18\x02 \x03(\x04R\traftTerms\x12*\n" +
-	"\x03sum\x18\x03 \x01(\v2\x18.homeport.v1.ShardStatusR\x03sum\"\xc0\x06\n" +
+	"\x03sum\x18\x03 \x01(\v2\x18.homeport.v1.ShardStatusR\x03sum\"\xdd\x06\n" +
 	"\x06Answer\x121\n" +
 	"\bresponse\x18\x01 \x01(\v2\x15.homeport.v1.ResponseR\bresponse\x12\x1a\n" +
 	"\bdeclined\x18\x02 \x01(\bR\bdeclined\x12\x18\n" +
@@ -819,7 +838,8 @@ const file_internal_core_frontdoor_router_routerpb_router_proto_rawDesc = "" +
 	"\x05clock\x18\x0e \x01(\x03R\x05clock\x12\x1e\n" +
 	"\n" +
 	"unfinished\x18( \x01(\bR\n" +
-	"unfinished\"\x9d\x01\n" +
+	"unfinished\x12\x1b\n" +
+	"\tunder_way\x18\x11 \x01(\bR\bunderWay\"\x9d\x01\n" +
 	"\bDelivery\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12+\n" +
 	"\x06origin\x18\x02 \x01(\x0e2\x13.homeport.v1.RegionR\x06origin\x12\x16\n" +

@@ -37,6 +37,7 @@ func (m *Question) CloneVT() *Question {
 	r.BootId = m.BootId
 	r.Expiry = m.Expiry
 	r.ClientExpiry = m.ClientExpiry
+	r.WantsReports = m.WantsReports
 	if m.Body != nil {
 		r.Body = m.Body.(interface{ CloneVT() isQuestion_Body }).CloneVT()
 	}
@@ -226,6 +227,7 @@ func (m *Answer) CloneVT() *Answer {
 	r.BootId = m.BootId
 	r.Clock = m.Clock
 	r.Unfinished = m.Unfinished
+	r.UnderWay = m.UnderWay
 	if rhs := m.Response; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *homeportv1.Response }); ok {
 			r.Response = vtpb.CloneVT()
@@ -374,6 +376,18 @@ func (m *Question) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xf8
+	}
+	if m.WantsReports {
+		i--
+		if m.WantsReports {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x88
 	}
 	if m.AskerTerm != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AskerTerm))
@@ -1014,6 +1028,18 @@ func (m *Answer) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xa0
 	}
+	if m.UnderWay {
+		i--
+		if m.UnderWay {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x88
+	}
 	if m.AskerBehind {
 		i--
 		if m.AskerBehind {
@@ -1262,6 +1288,9 @@ func (m *Question) SizeVT() (n int) {
 	}
 	if m.AskerTerm != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.AskerTerm))
+	}
+	if m.WantsReports {
+		n += 3
 	}
 	if m.ClientExpiry != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ClientExpiry))
@@ -1522,6 +1551,9 @@ func (m *Answer) SizeVT() (n int) {
 	}
 	if m.AskerBehind {
 		n += 2
+	}
+	if m.UnderWay {
+		n += 3
 	}
 	if m.Replaced {
 		n += 3
@@ -1968,6 +2000,26 @@ func (m *Question) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 17:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WantsReports", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.WantsReports = bool(v != 0)
 		case 20:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Replaced", wireType)
@@ -2930,6 +2982,26 @@ func (m *Answer) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.AskerBehind = bool(v != 0)
+		case 17:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnderWay", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.UnderWay = bool(v != 0)
 		case 20:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Replaced", wireType)
