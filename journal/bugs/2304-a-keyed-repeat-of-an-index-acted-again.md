@@ -9,7 +9,7 @@ A node no longer retries a request without one whose outcome is unknown. A node 
 
 **Cost.** A keyed request that changes nothing adds an entry, and waits a round trip.
 
-**What is left.** Below level 5 the key is not kept.
+**What is left.** Below level 5 ([2451](2451-indexes-before-the-upgrade-is-finished.md)) the key is not kept.
 
 **Tests.** `TestTheRepeatOfAKeyedRequestUndoesNoLaterOne`, `TestTheKeyOfAnUndoneDefinitionIsUndoneToo`, `TestARetryAtALaterRivalOutranksNothing`.
 

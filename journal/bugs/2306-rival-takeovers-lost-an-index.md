@@ -9,7 +9,7 @@ That also ends what [1800](1800-a-dropped-index-came-back.md) left. The checker'
 
 **Cost.** One more entry for each name that was asked about in an outage. A region is reinstated only after those.
 
-**What is left.** Below level 5 the index is still lost. A node logs an error if that was for lack of room.
+**What is left.** Below level 5 ([2451](2451-indexes-before-the-upgrade-is-finished.md)) the index is still lost. A node logs an error if that was for lack of room.
 
 **Tests.** `test/stories/indexes/rivals_test.go`, and both seeds.
 

@@ -10,7 +10,7 @@ If that one is stranded, the survivor's index refuses duplicates all the same, a
 **Cost.** One round trip for each build of over 32 records. No index becomes ready in a cut.
 `TestTheSurvivorFinishesABuildWhoseStepsWereStranded` had waited for `ready` in a cut, and now demands `building` and a refused duplicate.
 
-**What is left.** Below level 5 it is as before.
+**What is left.** Below level 5 ([2451](2451-indexes-before-the-upgrade-is-finished.md)) it is as before.
 
 **Test.** `TestAnIndexThatWasReadyRefusesADuplicateAfterATakeover`.
 

@@ -5,6 +5,7 @@
 **Cause.** Only clients' writes were counted as undelivered, and held for lag.
 
 **Fix.** The steps that build, clear and expire count as the writes of one more tenant, and wait for the same window.
+That alone passed the story, and left the lag at 23 s on real processes: a shard that has a backlog counts no entries. There, each step now waits until the one before is delivered.
 
 **Cost.** Those go no faster than the link.
 

@@ -38,6 +38,27 @@ func TestADeletedTenantsWritesAreLeftOutAndItsNameBeginsAgain(t *testing.T) {
 	k.gets(West, "deleted acme, reset acme 0, acme 1")
 }
 
+func TestADeletedTenantsTokenLearnsNothingOfADeletedSuccessor(t *testing.T) {
+	c := NewCluster(t, WithOneLog)
+	c.Create("acme", West)
+	earlierToken := c.TokenOf(East, "alice", "acme")
+	alone := follow(c, &pb.ChangesRequest{Tenant: new("acme")})
+	alone.drain(East)
+	c.Ended(West, beginDeletion(c, West, "acme"), "done")
+	createAgain(c, "acme")
+	c.Must(East, SetQuota("acme", new(uint64(77777))))
+	c.Ended(East, beginDeletion(c, East, "acme"), "done")
+	for _, forArchive := range []bool{false, true} {
+		q := alone.q.CloneVT()
+		q.ForArchive = forArchive
+		items := c.Must(East, earlierToken(changes(q))).GetChanges().Items
+		Equal(c, "that it hears of its deletion", len(items) > 0, true)
+		for _, item := range items {
+			Equal(c, "the kind of an item", item.Kind, pb.ChangeDeleted)
+		}
+	}
+}
+
 func TestAConsumerThatTheLogsHaveOutrunHearsOfEachDeletionSinceItsCursor(t *testing.T) {
 	c := NewCluster(t, WithOneLog, shortLogs)
 	for _, name := range []string{"acme", "before", "gone"} {

@@ -255,6 +255,7 @@ func TestExpiryGoesOnAfterAReseedAndALostOneIsNotFiled(t *testing.T) {
 	c.Must(East, together(cart(c, "first", 5*time.Second), cart(c, "kept", day)))
 	c.Converge()
 	disks := c.LoseInACut(func() { wantHeld(c, East, "kept") })
+	c.Must(West, ClearLosses(c.Losses(West)...))
 	wantHeld(c, West, "kept")
 	c.HandOver(0, disks[0])
 	Equal(c, "the items", len(c.Ledger(East)), 0)

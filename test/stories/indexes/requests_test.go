@@ -7,7 +7,9 @@ import (
 	"time"
 
 	"tidewell.dev/homeport/internal/core"
+	"tidewell.dev/homeport/internal/machine"
 	pb "tidewell.dev/homeport/proto/homeportv1"
+	"tidewell.dev/homeport/test/knownissue"
 	. "tidewell.dev/homeport/test/stories"
 )
 
@@ -166,4 +168,41 @@ func TestASnapshotOfARedefinedIndexCanBeReadToItsEnd(t *testing.T) {
 	later := pageAfter("")
 	Equal(c, "the later snapshot", keysOf(later)+" "+keysOf(pageAfter(later.Next)), "c b a")
 	Equal(c, "the earlier snapshot", keysOf(earlier)+" "+keysOf(pageAfter(earlier.Next)), "a b c")
+}
+
+func TestThePageOfAnIndexHasATokenThatNoEarlierDefinitionServes(t *testing.T) {
+	c := shop(t)
+	c.Must(East, together(seat("a", `1,"row":2`), seat("b", `2,"row":1`)))
+	c.Must(East, seats("x"))
+	c.Converge()
+	leader, followers := c.LeaderOf(East, "acme")
+	c.Blocked = func(from, to machine.Peer) bool { return from == leader.Peer && to == followers[0].Peer }
+	for _, request := range []*pb.Request{drop("x"), define("x", false, "/row")} {
+		Equal(c, "the refusal", c.DoAt(leader, request).GetError(), nil)
+	}
+	page := c.DoAt(leader, query("x")).GetList()
+	Equal(c, "the page", keysOf(page), "b a")
+	later := query("x")
+	later.GetList().After = &page.Token
+	answers, await := c.SendAll(followers[0], later)
+	c.Run(100 * time.Millisecond)
+	c.Heal()
+	await()
+	Equal(c, "the page at a follower that was behind", keysOf(answers[0].GetList()), "b a")
+}
+
+func TestADefinitionThatOnlyLostDisksHadReturnsWithThem(t *testing.T) {
+	knownissue.Expect(t, 2450, "the indexes in east is , want x")
+	c := shop(t)
+	c.Attend()
+	disks := c.LoseInBothRegions(func() { c.Must(East, seats("x")) })
+	c.HandOver(0, disks[0])
+	wantIndexes(c, "acme", "x")
+}
+
+func TestAKeyedRepeatChangesNothingBeforeTheUpgradeIsFinished(t *testing.T) {
+	knownissue.Expect(t, 2451, "the indexes in east is x, want")
+	c := shop(t, AtPreviousLevel)
+	mustAll(c, East, keyed("k", seats("x")), drop("x"), keyed("k", seats("x")))
+	wantIndexes(c, "acme", "")
 }

@@ -2,11 +2,14 @@ package indexes
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
 	"tidewell.dev/homeport/internal/core"
+	"tidewell.dev/homeport/internal/vfs/memfs"
 	pb "tidewell.dev/homeport/proto/homeportv1"
+	"tidewell.dev/homeport/test/knownissue"
 	. "tidewell.dev/homeport/test/stories"
 )
 
@@ -136,4 +139,29 @@ func TestAnIndexThatARivalDroppedExpiresNothingDuringItsRejoin(t *testing.T) {
 		c.Run(time.Minute)
 		c.Must(East, Get("acme", "cart", ""))
 	})
+}
+
+// wantKeptForLostDisks takes a way to lose a write with East's disks, one of which returns after the record's old time.
+func wantKeptForLostDisks(c *Cluster, lose func(write func()) []*memfs.FS) {
+	c.Attend()
+	due := c.Today().Add(4 * time.Minute)
+	c.Must(East, cart(c, "cart", 4*time.Minute))
+	c.Converge()
+	disks := lose(func() { c.Must(East, putOff("cart")) })
+	c.Run(max(due.Sub(c.Today()), 0) + time.Minute)
+	c.HandOver(0, disks[0])
+	c.Must(West, ClearLosses(c.Losses(West)...))
+	c.Run(time.Minute)
+	Equal(c, "that the cart is there", strings.Contains(held(c, West), "cart"), true)
+}
+
+func TestARecordOutlastsTheLossOfTheWriteThatPutItsTimeOff(t *testing.T) {
+	c := withCarts(t)
+	wantKeptForLostDisks(c, c.LoseInACut)
+}
+
+func TestARecordOutlastsARestartOfBothRegionsOnOldDisks(t *testing.T) {
+	knownissue.Expect(t, 2452, "that the cart is there is false")
+	c := withCarts(t)
+	wantKeptForLostDisks(c, c.LoseInBothRegions)
 }

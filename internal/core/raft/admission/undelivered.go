@@ -162,5 +162,5 @@ func (c *Control) PassForSteps() Pass {
 func (c *Control) HoldsSteps() bool {
 	o := &c.outboxes
 	own, window := o.byTenant[steps], max(leastUndelivered, Cost(o.delivered))
-	return own > 0 && !o.Silent && (o.Oldest >= overdueLag || own >= window-o.undelivered)
+	return own > 0 && (o.Oldest >= overdueLag || own >= window-o.undelivered)
 }

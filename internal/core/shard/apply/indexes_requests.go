@@ -231,9 +231,9 @@ func (p *indexPlan) add(asked []*pb.NamedIndex) *pb.Error {
 func (p *indexPlan) define(name string, d *pb.IndexDefinition) *shardpb.Index {
 	x := &shardpb.Index{
 		Id: freeIndexID(p.all), Name: name, Definition: d, AskedIn: p.askedIn,
-		DefinedIn: p.c.Here, DefinedAt: p.c.ShardState.Outbox.End + 1,
+		DefinedIn: p.c.Here, DefinedAt: p.c.ShardState.Outbox.End + 1, DefinedAfterSeq: p.c.current(p.tenant).Seq,
 	}
-	if p.c.current(p.tenant).Seq != 0 {
+	if x.DefinedAfterSeq != 0 {
 		x.BuildFrom = &d.Prefix
 	}
 	p.change(nil, x)

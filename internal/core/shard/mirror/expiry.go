@@ -2,10 +2,12 @@ package mirror
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"tidewell.dev/homeport/internal/core/raft/admission"
 	"tidewell.dev/homeport/internal/core/raft/replica"
+	"tidewell.dev/homeport/internal/core/shard/apply"
 	"tidewell.dev/homeport/internal/core/shard/reads"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 	"tidewell.dev/homeport/internal/machine"
@@ -60,10 +62,20 @@ func (s *stream) surveyDue() bool {
 // mayExpire reports whether the sweep's findings can be acted on. A region without its lease expires nothing: the other
 // may have taken over, and put a record's time off.
 func (s *stream) mayExpire() bool {
-	a := s.shard.ShardState()
-	complete := a.LedgerComplete() && !s.mirror.lease.Standing().Deposed.Valid()
-	complete = complete && s.shard.State().SettleFrom == nil // A stranded request may have dropped an index.
-	return a.Writable() && s.holdsLease() && complete && s.sweep.openings == s.shard.ItemOpenings()
+	current := s.sweep.openings == s.shard.ItemOpenings()
+	return s.shard.ShardState().Writable() && s.holdsLease() && s.isSettled() && current
+}
+
+// isSettled reports whether the ledger has every write that may have put a time off, and the indexes are those that
+// were last asked for.
+//
+// Disks that were found missing or wrong may yet hand over such a write, until an operator clears their loss. A restart's
+// loss holds up nothing: one is listed after any loss of power, and nearly always nothing is missing.
+func (s *stream) isSettled() bool {
+	state := s.shard.State()
+	mayReturn := func(r *shardpb.LossRecord) bool { return !r.Loss.Cleared && r.Loss.Cause != apply.CauseRestart }
+	complete := state.ShardState.LedgerComplete() && !s.mirror.lease.Standing().Deposed.Valid()
+	return complete && state.SettleFrom == nil && !slices.ContainsFunc(state.Losses, mayReturn)
 }
 
 // expire takes the sweep one stage further.

@@ -110,11 +110,16 @@ func (s *stream) chargeStep(command *shardpb.Command, bytes int) {
 	if bytes == 0 || command.GetIndexStep() == nil && command.GetExpire() == nil {
 		return
 	}
-	s.mirror.Committed(s.shard.ID, s.shard.ShardState().Outbox.End, s.mirror.admission.PassForSteps().ForEntry(bytes))
+	s.steppedThrough = s.shard.ShardState().Outbox.End
+	s.mirror.Committed(s.shard.ID, s.steppedThrough, s.mirror.admission.PassForSteps().ForEntry(bytes))
 	if space := s.shard.Space(); space.Full && command.GetIndexStep() != nil {
 		s.sweep.notBefore = s.m.Now().Add(space.TimeToDelete(replica.DiskCopies * bytes))
 	}
 }
 
-// heldForLag reports whether a step that adds to the outbox must wait for the link, as a flood of writes would.
-func (s *stream) heldForLag() bool { return s.flowing() && s.mirror.admission.HoldsSteps() }
+// heldForLag reports whether a step that adds to the outbox must wait for the link, as a flood of writes would. While the
+// shard has a backlog its entries are not counted, so each step waits for the one before.
+func (s *stream) heldForLag() bool {
+	uncounted := !s.counted.keepsUp && s.steppedThrough > s.delivered
+	return s.flowing() && (uncounted || s.mirror.admission.HoldsSteps())
+}

@@ -35,6 +35,8 @@ type upkeep struct {
 	nextStepCost admission.Cost
 	// nextStepNumber is its place among all that the node has asked for.
 	nextStepNumber uint64
+	// steppedThrough is where the outbox ended after the last step that chargeStep counted.
+	steppedThrough uint64
 	// leftOutSince is since when the region's lease has not covered the shard's term, though nobody is deposed, or zero.
 	leftOutSince machine.Instant
 	// takingOver says that the proposal which is out is a takeover.

@@ -1,6 +1,8 @@
 package reads
 
 import (
+	"slices"
+
 	"tidewell.dev/homeport/internal/core/shard/apply"
 	"tidewell.dev/homeport/internal/core/shard/keyspace"
 	"tidewell.dev/homeport/internal/core/shard/ownership"
@@ -77,7 +79,20 @@ func (r *Reading) readChanges(q *pb.ShardChangesRequest, scope *pb.TenantScope) 
 		r.preferLeader()
 	}
 	f.part.Place = f.place
+	f.hideSuccessors()
 	return &pb.Response{Body: &pb.Response_ShardChanges{ShardChanges: &f.part}}
+}
+
+// hideSuccessors leaves a deleted tenant's own token only the news of a deletion. The feed goes by the name, which
+// others may have had since. While one of those has it, the token is refused.
+func (f *feeding) hideSuccessors() {
+	if f.scope == nil || !f.View.HasDeletions {
+		return
+	}
+	name := f.q.Tenant
+	if t := f.StoredRow(name); !t.Live() && f.IsCondemned(name, keyspace.MadeFor(f.scope, t), f.scope.FirstEpoch) {
+		f.part.Items = slices.DeleteFunc(f.part.Items, func(item *pb.Change) bool { return item.Kind != pb.ChangeDeleted })
+	}
 }
 
 func (f *feeding) advance() {

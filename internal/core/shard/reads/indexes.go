@@ -38,6 +38,9 @@ func (r *Reading) pageOfIndex(q *pb.ListRequest, from storage.Reader, moment str
 	}
 	room := apply.NewPage(q.Limit)
 	list := &pb.ListResponse{Items: make([]*pb.Record, 0, min(room.Items, sharedRecords))}
+	if x.DefinedAt != 0 {
+		list.Seq, list.Token = x.DefinedAfterSeq, r.tokenOf(r.position(x.DefinedIn, x.DefinedAt), q.Tenant)
+	}
 	if bytes.Compare(span.Start, span.End) >= 0 {
 		return list, nil
 	}
@@ -80,6 +83,15 @@ func (r *Reading) pageOfIndex(q *pb.ListRequest, from storage.Reader, moment str
 		list.Items = append(list.Items, r.describeRecord(q.Tenant, found.record, r.shown(r.key, stored)))
 	}
 	return list, nil
+}
+
+// placePage says which write a page follows. A page of an index comes with the token of its definition, and keeps that if
+// the tenant has not been written since. So no read with the page's token meets an earlier definition.
+func (r *Reading) placePage(list *pb.ListResponse, tenant string, shown *keyspace.Row) {
+	if list.Token == "" || list.Seq != shown.Seq {
+		list.Token = r.token(tenant, shown)
+	}
+	list.Epoch, list.Seq = shown.Epoch, shown.Seq
 }
 
 func errStaleRow(q *pb.ListRequest, record string) *pb.Error {

@@ -41,8 +41,7 @@ func (r *Reading) listRecords(q *pb.ListRequest, scope *pb.TenantScope) *pb.Resp
 	if e != nil {
 		return e.Response()
 	}
-	list.Epoch, list.Seq = shown.Epoch, shown.Seq
-	list.Token = r.token(q.Tenant, shown)
+	r.placePage(list, q.Tenant, shown)
 	return &pb.Response{Body: &pb.Response_List{List: list}}
 }
 

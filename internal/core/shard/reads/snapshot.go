@@ -70,7 +70,7 @@ func (r *Reading) listSnapshot(q *pb.ListRequest, scope *pb.TenantScope) *pb.Res
 		if refusal != nil {
 			return false
 		}
-		list.Epoch, list.Seq, list.Token = shown.Epoch, shown.Seq, r.token(q.Tenant, shown)
+		r.placePage(list, q.Tenant, shown)
 		return list.Next != ""
 	})
 	if e = cmp.Or(e, refusal); e != nil {

@@ -8818,6 +8818,8 @@ type Index struct {
 	// The entry that defined it, from feature level 5 on.
 	DefinedIn homeportv1.Region `protobuf:"varint,11,opt,name=defined_in,json=definedIn,proto3,enum=homeport.v1.Region" json:"defined_in,omitempty"`
 	DefinedAt uint64            `protobuf:"varint,12,opt,name=defined_at,json=definedAt,proto3" json:"defined_at,omitempty"`
+	// The tenant's seq then.
+	DefinedAfterSeq uint64 `protobuf:"varint,15,opt,name=defined_after_seq,json=definedAfterSeq,proto3" json:"defined_after_seq,omitempty"`
 	// The step after which it covered every record, while it waits for that to be safe. Its build_from is then empty.
 	BuiltIn       homeportv1.Region `protobuf:"varint,13,opt,name=built_in,json=builtIn,proto3,enum=homeport.v1.Region" json:"built_in,omitempty"`
 	BuiltAt       uint64            `protobuf:"varint,14,opt,name=built_at,json=builtAt,proto3" json:"built_at,omitempty"`
@@ -8928,6 +8930,13 @@ func (x *Index) GetDefinedIn() homeportv1.Region {
 func (x *Index) GetDefinedAt() uint64 {
 	if x != nil {
 		return x.DefinedAt
+	}
+	return 0
+}
+
+func (x *Index) GetDefinedAfterSeq() uint64 {
+	if x != nil {
+		return x.DefinedAfterSeq
 	}
 	return 0
 }
@@ -10203,7 +10212,7 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\x04rows\x18\x02 \x03(\v2\x18.homeport.shard.IndexRowR\x04rows\x12!\n" +
 	"\funix_seconds\x18\x03 \x01(\x03R\vunixSeconds\"2\n" +
 	"\aIndexes\x12'\n" +
-	"\x03all\x18\x01 \x03(\v2\x15.homeport.shard.IndexR\x03all\"\xd1\x03\n" +
+	"\x03all\x18\x01 \x03(\v2\x15.homeport.shard.IndexR\x03all\"\xfd\x03\n" +
 	"\x05Index\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12<\n" +
@@ -10223,7 +10232,8 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\n" +
 	"defined_in\x18\v \x01(\x0e2\x13.homeport.v1.RegionR\tdefinedIn\x12\x1d\n" +
 	"\n" +
-	"defined_at\x18\f \x01(\x04R\tdefinedAt\x12.\n" +
+	"defined_at\x18\f \x01(\x04R\tdefinedAt\x12*\n" +
+	"\x11defined_after_seq\x18\x0f \x01(\x04R\x0fdefinedAfterSeq\x12.\n" +
 	"\bbuilt_in\x18\r \x01(\x0e2\x13.homeport.v1.RegionR\abuiltIn\x12\x19\n" +
 	"\bbuilt_at\x18\x0e \x01(\x04R\abuiltAtB\r\n" +
 	"\v_build_fromJ\x04\b\t\x10\n" +

@@ -3002,6 +3002,7 @@ func (m *Index) CloneVT() *Index {
 	r.AskedIn = m.AskedIn
 	r.DefinedIn = m.DefinedIn
 	r.DefinedAt = m.DefinedAt
+	r.DefinedAfterSeq = m.DefinedAfterSeq
 	r.BuiltIn = m.BuiltIn
 	r.BuiltAt = m.BuiltAt
 	if rhs := m.Definition; rhs != nil {
@@ -11902,6 +11903,11 @@ func (m *Index) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.DefinedAfterSeq != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DefinedAfterSeq))
+		i--
+		dAtA[i] = 0x78
+	}
 	if m.BuiltAt != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BuiltAt))
 		i--
@@ -15976,6 +15982,9 @@ func (m *Index) SizeVT() (n int) {
 	}
 	if m.BuiltAt != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.BuiltAt))
+	}
+	if m.DefinedAfterSeq != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.DefinedAfterSeq))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -36556,6 +36565,25 @@ func (m *Index) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.BuiltAt |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DefinedAfterSeq", wireType)
+			}
+			m.DefinedAfterSeq = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DefinedAfterSeq |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -57943,6 +57971,25 @@ func (m *Index) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.BuiltAt |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DefinedAfterSeq", wireType)
+			}
+			m.DefinedAfterSeq = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DefinedAfterSeq |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

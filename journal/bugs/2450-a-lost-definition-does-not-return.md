@@ -1,0 +1,12 @@
+# 2450. A definition that only lost disks had does not return with them
+
+**Open.** It takes the loss of both regions' disks, or of a survivor's that had defined the index alone. The loss is listed. When a disk returns, its writes and quotas are recovered, but its indexes are not.
+
+**Cause.** `indexKind.recover` sets nothing aside.
+
+**Why it is not fixed.** The way was read, and not built. A returning disk could hand over [decisions](../decisions/index-requests.md). But each of three disks may return at any time, and nothing lasting records a
+deletion that was made in between, so the second would bring back an expiring index that a client had deleted. That is worse. A fix needs a lasting decision for each name, as a quota has.
+
+**Test.** `TestADefinitionThatOnlyLostDisksHadReturnsWithThem`, which is marked.
+
+**Found by** a model, by reading.
