@@ -20,7 +20,8 @@ func (c *Client) PutIndex(
 	if err != nil {
 		return nil, err
 	}
-	request := &pb.PutIndexRequest{Tenant: tenant, Name: name, Definition: definition, IdempotencyKey: pb.NilIfEmpty(key)}
+	request := &pb.PutIndexRequest{Tenant: tenant, Name: name, Definition: definition}
+	request.IdempotencyKey = pb.NilIfEmpty(key)
 	response, err := c.Do(ctx, &pb.Request{Body: &pb.Request_PutIndex{PutIndex: request}})
 	return response.GetPutIndex(), err
 }

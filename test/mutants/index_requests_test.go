@@ -7,7 +7,8 @@ const (
 
 var indexRequestMutants = []mutant{
 	oneEdit("index requests: act on a repeat",
-		indexRequests, "first := c.FindIdempotencyRecord(tenant, IndexKey(r.Key))", `first := c.FindIdempotencyRecord(tenant, "")`,
+		indexRequests, "first := c.FindIdempotencyRecord(tenant, IndexKey(r.Key))",
+		`first := c.FindIdempotencyRecord(tenant, "")`,
 		indexStory("TestTheRepeatOfAKeyedRequestUndoesNoLaterOne")),
 	oneEdit("index requests: keep no key for one that changes nothing",
 		indexRequests, "if p.Key == 0 && len(", "if len(",

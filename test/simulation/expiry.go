@@ -86,7 +86,9 @@ func (r *run) noneDue(date time.Time) error {
 		return fmt.Errorf("%v", losses)
 	}
 	for _, t := range tenants {
-		holdsUp := func(l *pb.Loss) bool { return !l.Cleared && l.Cause != "restart" && slices.Contains(l.Tenants, t.Name) }
+		holdsUp := func(l *pb.Loss) bool {
+			return !l.Cleared && l.Cause != "restart" && slices.Contains(l.Tenants, t.Name)
+		}
 		if slices.ContainsFunc(losses.Response.GetListLosses().Items, holdsUp) {
 			continue
 		}
@@ -116,7 +118,8 @@ func (r *run) noneDue(date time.Time) error {
 // namedByOpenItems returns the records that a tenant's open items name, each with one such item.
 func (r *run) namedByOpenItems(tenant string) (map[string]*pb.StrandedWrite, error) {
 	named := map[string]*pb.StrandedWrite{}
-	list := &pb.ListStrandedRequest{Tenant: &tenant, State: pb.StrandedState_STRANDED_STATE_OPEN, Limit: limits.PageItems}
+	list := &pb.ListStrandedRequest{Tenant: &tenant, State: pb.StrandedState_STRANDED_STATE_OPEN}
+	list.Limit = limits.PageItems
 	for {
 		call := r.clients.ask(pb.East, &pb.Request{Body: &pb.Request_ListStranded{ListStranded: list.CloneVT()}})
 		if !call.OK() {

@@ -57,7 +57,8 @@ func (r *run) lostDisksOrHadFalseWord() bool {
 	return slices.ContainsFunc(r.history.Faults, lossy)
 }
 
-// checkDefinitionsKept demands that each acknowledged definition or drop holds, unless the opposite may have come later.
+// checkDefinitionsKept demands that each acknowledged definition or drop holds, unless the opposite may have come
+// later.
 func (r *run) checkDefinitionsKept(t *pb.Tenant) {
 	if r.lostDisksOrHadFalseWord() {
 		return

@@ -25,10 +25,12 @@ func (s *Shard) BuildingDue() bool {
 		return false
 	}
 	space := s.Space()
-	return !space.Full && space.Room.Writes >= max(space.Kept, replica.DiskCopies*apply.IndexStepBytes) && !s.awaitsRepair()
+	needed := max(space.Kept, replica.DiskCopies*apply.IndexStepBytes)
+	return !space.Full && space.Room.Writes >= needed && !s.awaitsRepair()
 }
 
-// ClearingDue reports whether a dropped index may have rows left. Those go even from a full disk, as deleted records do.
+// ClearingDue reports whether a dropped index may have rows left. Those go even from a full disk, as deleted records
+// do.
 func (s *Shard) ClearingDue() bool {
 	if s.state.ClearFrom == nil || s.state.IndexFrom == nil || !s.ShardState().Writable() {
 		return false

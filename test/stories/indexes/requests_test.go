@@ -115,7 +115,8 @@ func TestACreationDefinesAllItsIndexesOrNone(t *testing.T) {
 		}
 		for _, region := range []pb.Region{East, West} {
 			for _, refused := range [][]*pb.Request{{expiring("acme"), define("status", true, "/seat")}, many} {
-				refusal := c.Expect(pb.Code_CODE_CONFLICT, region, creationWith("k", "acme", East, refused...)).GetError()
+				creation := creationWith("k", "acme", East, refused...)
+				refusal := c.Expect(pb.Code_CODE_CONFLICT, region, creation).GetError()
 				Equal(c, "that its outcome is unknown", refusal.OutcomeUnknown, false)
 			}
 		}
@@ -142,9 +143,8 @@ func TestWhatBothRegionsHaveCanBeRepeatedInACut(t *testing.T) {
 		mustAll(c, East, seats("older"), keyed("in-the-cut", seats("newer")))
 		c.Must(East, creationWith("k", "acme", East, seats("older"), seats("newer")))
 	}
-	for _, request := range []*pb.Request{seats("caught"), creationWith("k", "acme", East, seats("older"), seats("new"))} {
-		c.Expect(pb.Code_CODE_OWNER_UNREACHABLE, East, request)
-	}
+	c.Expect(pb.Code_CODE_OWNER_UNREACHABLE, East, seats("caught"))
+	c.Expect(pb.Code_CODE_OWNER_UNREACHABLE, East, creationWith("k", "acme", East, seats("older"), seats("new")))
 	c.Kill(East)
 	c.AwaitOwner("acme", West)
 	c.BringBack(East)

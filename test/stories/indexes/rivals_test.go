@@ -106,8 +106,8 @@ func TestATenantWhoseCreationIsStrandedComesBackWithItsIndexes(t *testing.T) {
 			c := TwoSitesWithATenantEach(t)
 			rivals(c, turn(creation("k"), of("newco", unique("later")), of("newco", drop("dropped"))), nil)
 			list := &pb.ListStrandedRequest{Tenant: new("newco"), Kind: pb.KindCreation}
-			items := c.Must(East, &pb.Request{Body: &pb.Request_ListStranded{ListStranded: list}}).GetListStranded().Items
-			story.again(c, items[0].Id)
+			page := c.Must(East, &pb.Request{Body: &pb.Request_ListStranded{ListStranded: list}}).GetListStranded()
+			story.again(c, page.Items[0].Id)
 			c.Run(time.Second)
 			wantIndexes(c, "newco", story.want)
 		})

@@ -25,8 +25,8 @@ func (w *writer) mayRepeatDefinition(request *pb.Request, s *shard.Shard) bool {
 	return request.GetPutIndex() != nil && s.Level() >= release.IndexRequests && w.cannotBeSafe(s)
 }
 
-// Below the level release.IndexRequests, a shard leaves a creation's indexes to the node that took the request. The rest
-// of this file can go once release.Oldest has passed that level.
+// Below the level release.IndexRequests, a shard leaves a creation's indexes to the node that took the request. The
+// rest of this file can go once release.Oldest has passed that level.
 
 // thenDefineIndexes returns what takes the answer to a creation. If that lacks the tenant's indexes, they are defined
 // after it, one request for each.
@@ -106,7 +106,8 @@ func (d *definer) defineNext() {
 	}
 	put := &pb.PutIndexRequest{Tenant: d.creation.Tenant(), Name: d.left[0].Name, Definition: d.left[0].Definition}
 	d.left = d.left[1:]
-	d.ask(&pb.Request{Body: &pb.Request_PutIndex{PutIndex: put}, Expiry: d.creation.Expiry}, func(response *pb.Response) {
+	request := &pb.Request{Body: &pb.Request_PutIndex{PutIndex: put}, Expiry: d.creation.Expiry}
+	d.ask(request, func(response *pb.Response) {
 		if e := response.GetError().CloneVT(); e != nil {
 			e.Detail = "the tenant exists, but its index " + put.Name + " was refused: " + e.Detail
 			e.OutcomeUnknown = e.OutcomeUnknown || d.changed // The refusal must not say that nothing was applied.

@@ -157,8 +157,8 @@ func (c *Control) PassForSteps() Pass {
 	return Pass{writes: &c.writes, tenant: &tenant{queueName: queueName{account: steps}, credential: steps}}
 }
 
-// HoldsSteps reports whether the next such entry must wait until more has been delivered. Nobody waits for steps, so their
-// window never opens faster than the deliveries show that it may.
+// HoldsSteps reports whether the next such entry must wait until more has been delivered. Nobody waits for steps, so
+// their window never opens faster than the deliveries show that it may.
 func (c *Control) HoldsSteps() bool {
 	o := &c.outboxes
 	own, window := o.byTenant[steps], max(leastUndelivered, Cost(o.delivered))

@@ -14,13 +14,14 @@ import (
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
-// A survivor answers a request about an index without the other region. An operator may then let that region take over in
-// turn, which strands an entry that was acknowledged.
+// A survivor answers a request about an index without the other region. An operator may then let that region take over
+// in turn, which strands an entry that was acknowledged.
 //
-// So each such request leaves a decision for each name, even if it changed nothing. Both regions keep a decision whether
-// its entry is in force or stranded, and in whichever order they meet the entries. Nothing more is done until the ledger is
-// complete, and with it the decisions. The tenant's owner then settles each name, in one entry that makes the last decision
-// hold and removes them all. If that entry is stranded, the decisions are back, and the next owner settles them.
+// So each such request leaves a decision for each name, even if it changed nothing. Both regions keep a decision
+// whether its entry is in force or stranded, and in whichever order they meet the entries. Nothing more is done until
+// the ledger is complete, and with it the decisions. The tenant's owner then settles each name, in one entry that makes
+// the last decision hold and removes them all. If that entry is stranded, the decisions are back, and the next owner
+// settles them.
 //
 // Decisions for a tenant whose creation is stranded too wait for as long as that item is open.
 
@@ -80,13 +81,14 @@ func (c *Change) resumeSettling(tenant string) {
 	c.lowerCursor(&c.State.SettleFrom, tenant)
 }
 
-// reviewIndexDecisions follows whatever may let this region settle a name's decisions: it has got the tenant, or closed a
-// stranded creation. The uncreated tenants stand for every name.
+// reviewIndexDecisions follows whatever may let this region settle a name's decisions: it has got the tenant, or closed
+// a stranded creation. The uncreated tenants stand for every name.
 func (c *Change) reviewIndexDecisions(name string) {
 	if !c.State.HadIndexDecisions {
 		return
 	}
-	if first, found := c.firstTenantIn(schema.IndexDecisions, name); found && (first == name || name == keyspace.Uncreated) {
+	first, found := c.firstTenantIn(schema.IndexDecisions, name)
+	if found && (first == name || name == keyspace.Uncreated) {
 		c.resumeSettling(first)
 	}
 }
@@ -127,8 +129,11 @@ func (c *Change) firstDecisions(start, end []byte) (decisions []*shardpb.IndexDe
 
 // settleStep settles some of the decisions that are this region's to settle.
 func (w *indexWriter) settleStep(c *Change, step *shardpb.IndexStep) {
+	if !c.ShardState.LedgerComplete() {
+		return
+	}
 	left := mostSettledInAStep
-	for passed := 0; c.State.SettleFrom != nil && c.ShardState.LedgerComplete() && left > 0 && passed < mostTenantsPassed; {
+	for passed := 0; c.State.SettleFrom != nil && left > 0 && passed < mostTenantsPassed; {
 		tenant, found := c.firstTenantIn(schema.IndexDecisions, *c.State.SettleFrom)
 		c.Restated = true
 		switch {

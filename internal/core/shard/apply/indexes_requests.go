@@ -14,9 +14,9 @@ import (
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
-// An index is defined as a write is made. A request is judged whole, and all that it does is one entry. That entry has the
-// request's idempotency key, even if it changes nothing else, so a late repeat undoes no later request. A new tenant's
-// indexes are in the entry that creates it, and go to the ledger with that.
+// An index is defined as a write is made. A request is judged whole, and all that it does is one entry. That entry has
+// the request's idempotency key, even if it changes nothing else, so a late repeat undoes no later request. A new
+// tenant's indexes are in the entry that creates it, and go to the ledger with that.
 
 // IndexRequestOf returns what a request asks of its tenant's indexes, or nil if it asks nothing.
 func IndexRequestOf(request *pb.Request) *shardpb.IndexRequest {
@@ -80,7 +80,8 @@ func (w *indexWriter) answerRequest(c *Change, tenant string, r *shardpb.IndexRe
 	return answer
 }
 
-// carryOut takes a request for a live tenant that this region owns. Its result has no response unless that is a refusal.
+// carryOut takes a request for a live tenant that this region owns. Its result has no response unless that is a
+// refusal.
 func (w *indexWriter) carryOut(c *Change, tenant string, r *shardpb.IndexRequest) Result {
 	p := c.planRequest(tenant, c.current(tenant).Identity(), r)
 	first := c.FindIdempotencyRecord(tenant, IndexKey(r.Key))
@@ -89,7 +90,8 @@ func (w *indexWriter) carryOut(c *Change, tenant string, r *shardpb.IndexRequest
 		return Refused(pb.Errorf(pb.Code_CODE_IDEMPOTENCY_MISMATCH,
 			"this idempotency key was used for another request about indexes; use a new key for each"))
 	case c.awaitsSettling(tenant, first):
-		refusal := pb.Errorf(pb.Code_CODE_UNAVAILABLE, "the tenant's indexes are being settled after a takeover; try again")
+		refusal := pb.Errorf(pb.Code_CODE_UNAVAILABLE,
+			"the tenant's indexes are being settled after a takeover; try again")
 		refusal.OutcomeUnknown = first != nil
 		return Refused(refusal)
 	}
@@ -249,7 +251,8 @@ func (p *indexPlan) change(was, now *shardpb.Index) {
 	p.all = withIndexReplaced(p.all, was, now)
 }
 
-// appendPlan also takes the first step of each change, unless the step is nil. So a small tenant's index is ready at once.
+// appendPlan also takes the first step of each change, unless the step is nil. So a small tenant's index is ready at
+// once.
 func (w *indexWriter) appendPlan(c *Change, p *indexPlan, step *shardpb.IndexStep) {
 	if p.Key == 0 && len(p.Changes)+len(p.Decided)+len(p.Settled) == 0 {
 		return
@@ -302,7 +305,8 @@ func (c *Change) retractIndexChanges(e *shardpb.Entry) {
 	}
 }
 
-// strandIndexChanges keeps what a client may have been told of. Any other request was never acknowledged, and is undone.
+// strandIndexChanges keeps what a client may have been told of. Any other request was never acknowledged, and is
+// undone.
 func (c *Change) strandIndexChanges(p ownership.Position, e *shardpb.Entry) {
 	if changes := e.IndexChanges; changes.GetAtOnce() {
 		c.replaceIndexDecisions(tenantOfIndexes(e), nil, changes.Decided)

@@ -22,8 +22,8 @@ import (
 //	defined -> building -> ready -> dropped -> its rows cleared -> gone
 //	                    -> failed -> its rows cleared -> dropped -> gone
 //
-// An index that covers every record stays `building` until the other region has that step. Otherwise a takeover could undo
-// the end of a build that a client has seen, and the survivor would accept what the index refuses.
+// An index that covers every record stays `building` until the other region has that step. Otherwise a takeover could
+// undo the end of a build that a client has seen, and the survivor would accept what the index refuses.
 //
 // A dropped index loses its name at once, so that the name can be used again. Its rows go in steps as they came, since a
 // deletion of their whole range could not be retracted.
@@ -259,7 +259,8 @@ func (c *Change) mayStep(tenant string, x *shardpb.Index) bool {
 	return false
 }
 
-// BuildsAreSafe reports whether the indexes that wait for the other region may go on, given how far that has the outbox.
+// BuildsAreSafe reports whether the indexes that wait for the other region may go on, given how far that has the
+// outbox.
 func BuildsAreSafe(state *shardpb.State, delivered uint64) bool {
 	return state.BuiltFrom != nil && (state.BuiltThrough <= delivered || state.ShardState.ForkOpen())
 }

@@ -17,9 +17,10 @@ import (
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
-// indexKind carries a request about a tenant's indexes (indexes_requests.go), or takes a step of building or clearing one
-// (indexes_steps.go). It takes no place in its tenant's order. The survivor takes stranded steps again. A definition is
-// acknowledged only once it is safe, so only an operator's rival takeover can strand one that was (indexes_decisions.go).
+// indexKind carries a request about a tenant's indexes (indexes_requests.go), or takes a step of building or clearing
+// one (indexes_steps.go). It takes no place in its tenant's order. The survivor takes stranded steps again. A
+// definition is acknowledged only once it is safe, so only an operator's rival takeover can strand one that was
+// (indexes_decisions.go).
 type indexKind struct{}
 
 // IndexingsOf returns all that an entry of any kind does to indexes.
@@ -46,8 +47,8 @@ func (indexKind) misfit(c *Change, origin pb.Region, e *shardpb.Entry) error {
 			here = all[i]
 		}
 		if t := c.current(e.Tenant); t.Owner != origin || t.Epoch != e.Epoch || !proto.Equal(here, change.Was) {
-			return fmt.Errorf(
-				"it changes index {%v} of tenant %q at epoch %d, but here that is {%v}, and %s owns the tenant at epoch %d",
+			return fmt.Errorf("it changes index {%v} of tenant %q at epoch %d, "+
+				"but here that is {%v}, and %s owns the tenant at epoch %d",
 				change.Was, e.Tenant, e.Epoch, here, t.Owner.Name(), t.Epoch)
 		}
 	}

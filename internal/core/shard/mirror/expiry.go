@@ -69,8 +69,8 @@ func (s *stream) mayExpire() bool {
 // isSettled reports whether the ledger has every write that may have put a time off, and the indexes are those that
 // were last asked for.
 //
-// Disks that were found missing or wrong may yet hand over such a write, until an operator clears their loss. A restart's
-// loss holds up nothing: one is listed after any loss of power, and nearly always nothing is missing.
+// Disks that were found missing or wrong may yet hand over such a write, until an operator clears their loss. A
+// restart's loss holds up nothing: one is listed after any loss of power, and nearly always nothing is missing.
 func (s *stream) isSettled() bool {
 	state := s.shard.State()
 	mayReturn := func(r *shardpb.LossRecord) bool { return !r.Loss.Cleared && r.Loss.Cause != apply.CauseRestart }

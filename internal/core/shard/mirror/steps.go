@@ -29,7 +29,8 @@ func (s *stream) stepCosting(cost admission.Cost, command func(entries uint32) *
 	s.mirror.admission.Spare.Await(s.mirror.takeStep)
 }
 
-// withdrawStep gives up a step that waits for its turn, if the region's writes wait for this shard. Its task goes on later.
+// withdrawStep gives up a step that waits for its turn, if the region's writes wait for this shard. Its task goes on
+// later.
 func (s *stream) withdrawStep(standing lease.Standing) {
 	if s.nextStep == nil {
 		return
@@ -91,7 +92,8 @@ func (mr *Mirror) nextToStep() (next *stream) {
 	return next
 }
 
-// stepIndexes builds and clears them. While there is no room to build, it only clears, at the pace of a client's deletes.
+// stepIndexes builds and clears them. While there is no room to build, it only clears, at the pace of a client's
+// deletes.
 func (s *stream) stepIndexes() {
 	if s.shard.State().BuiltFrom != nil {
 		s.shard.PublishDelivery()
@@ -117,8 +119,8 @@ func (s *stream) chargeStep(command *shardpb.Command, bytes int) {
 	}
 }
 
-// heldForLag reports whether a step that adds to the outbox must wait for the link, as a flood of writes would. While the
-// shard has a backlog its entries are not counted, so each step waits for the one before.
+// heldForLag reports whether a step that adds to the outbox must wait for the link, as a flood of writes would. While
+// the shard has a backlog its entries are not counted, so each step waits for the one before.
 func (s *stream) heldForLag() bool {
 	uncounted := !s.counted.keepsUp && s.steppedThrough > s.delivered
 	return s.flowing() && (uncounted || s.mirror.admission.HoldsSteps())

@@ -85,8 +85,8 @@ func (r *Reading) pageOfIndex(q *pb.ListRequest, from storage.Reader, moment str
 	return list, nil
 }
 
-// placePage says which write a page follows. A page of an index comes with the token of its definition, and keeps that if
-// the tenant has not been written since. So no read with the page's token meets an earlier definition.
+// placePage says which write a page follows. A page of an index comes with the token of its definition, and keeps that
+// if the tenant has not been written since. So no read with the page's token meets an earlier definition.
 func (r *Reading) placePage(list *pb.ListResponse, tenant string, shown *keyspace.Row) {
 	if list.Token == "" || list.Seq != shown.Seq {
 		list.Token = r.token(tenant, shown)
