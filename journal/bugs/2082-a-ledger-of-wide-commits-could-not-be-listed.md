@@ -11,6 +11,8 @@ Orders of five records were slow too: 9,300 took 68 s to export while their tena
 
 **Cost.** Behind fewer items than before, one that force would refuse says `earlier` and not `guard` or `quota`. No replay is judged differently.
 
+**Still open.** That cost is a promise missed. To be exact a page must rehearse all before it, which no bound on a read's time allows. `TestAnItemBehindTenThousandOperationsSaysGuard` is expected to fail.
+
 **Test.** `TestAPageOfTheLedgerWorksOutOnlySoManyOperations`.
 
 **Found by** a model that filled small disks on real processes, and then read the ledger back.

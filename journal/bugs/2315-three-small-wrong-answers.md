@@ -1,7 +1,7 @@
 # 2315. An item said `quota` wrongly, another named nobody, and numbers skipped after moves
 
 **`quota`.** A stranded write made a document longer and took it out of an index, so it freed room. Its item said `quota`, and its replay was made. The verdict counted records and not
-indexes, and a listing kept it though its rehearsal met no obstacle. A listing now drops that verdict unless the rehearsal confirms it, and from level 5 there is none.
+indexes, and a listing kept it though its rehearsal met no obstacle. Now only the write itself judges the quota, in a rehearsal or in earnest.
 It had also hidden [a conflict](2461-a-quota-hid-a-conflict.md). The tests are in `test/stories/indexes/ledger_quota_test.go`.
 
 **`resolved_by`.** An item that a commit resolved named nobody. From level 5 it names the commit's sender, or the operator who replayed that commit. The test is `TestAResolvedItemNamesWhoSentTheCommit`.

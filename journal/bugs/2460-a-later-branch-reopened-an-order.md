@@ -6,8 +6,11 @@ back in stock, and nothing in the ledger. Any client could then cancel it again.
 **Cause.** A later branch may follow the replays of an earlier one, since its writes came later. That is right for puts, but the add stays when its record is overwritten.
 
 **Fix.** From level 5, the replay of a guarded add marks its records. To another branch it is then a later write, so what would overwrite it is `written`.
+Below that level no mark can be written. The leader then looks at the writes that a replay would meet, and refuses it if one is such an add.
 
-**Cost.** Such items need force. Before the upgrade is finished no mark can be written, so the order is still reopened then. No replay restocks it twice.
+**Cost.** Such items need force. Before the upgrade is finished, the add is not seen once a later item of its own branch has replaced the record.
+
+**The checker** allows `written` on a record that has had such a replay.
 
 **Test.** `TestALaterBranchReopensNoOrderWithoutForce`, and `TestNoOrderIsRestockedTwice`.
 

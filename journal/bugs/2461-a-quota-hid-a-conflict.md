@@ -4,7 +4,7 @@
 
 **Cause.** A stranded replay has its original's conflict, but only if it has none of its own. Its own was `quota`, which leaves the decision to the write. That [counts indexes too](2315-three-small-wrong-answers.md), and found room.
 
-**Fix.** From level 5 a verdict does not judge the quota at all. Until then the rules are 0.4.0's.
+**Fix.** From level 5 a verdict does not judge the quota at all. Below that level the leader rehearses the replay in that way, and refuses it.
 
 **Test.** `TestAQuotaHidesNoConflictOfAStrandedReplay`.
 

@@ -251,7 +251,8 @@ func (t *tenant) mayConflict(w *write, conflict pb.StrandedConflict, key string)
 	switch conflict {
 	case pb.StrandedConflict_STRANDED_CONFLICT_WRITTEN:
 		last, sure := t.trunk.at(key, t.trunk.end())
-		return !sure || last.seq() > w.line.fork && !t.replacesNothingLater(last.write, w)
+		return !sure || last.seq() > w.line.fork && !t.replacesNothingLater(last.write, w) ||
+			t.followsGuardedAdd(w, key)
 	case pb.StrandedConflict_STRANDED_CONFLICT_EARLIER:
 		found, _ := w.line.at(key, w.seq-1)
 		return found.seq() > w.line.fork || isStock(key) && t.followsOpenItem(w) ||

@@ -125,10 +125,17 @@ func (k stockKeeper) note(r remakes, m remake, at stockAt) {
 }
 
 func (r remakes) restsOnDoubt(op *pb.Op) bool {
-	conditional := op.Check || op.IfAbsent || op.IfMatch != nil || op.If != nil
-	add := op.GetAdd()
-	bounded := add != nil && (add.By <= 0 && add.Min != nil || add.By >= 0 && add.Max != nil)
-	return r.doubted[op.Key] && (conditional || bounded) || r.addedTo[op.Key] && conditional
+	return r.doubted[op.Key] && isBounded(op) || (r.doubted[op.Key] || r.addedTo[op.Key]) && isConditional(op)
+}
+
+func isConditional(op *pb.Op) bool {
+	return op.Check || op.IfAbsent || op.IfMatch != nil || op.If != nil
+}
+
+// isBounded reports whether an operation is an add that goes toward its min or its max.
+func isBounded(op *pb.Op) bool {
+	add := op.Add
+	return add != nil && (add.By <= 0 && add.Min != nil || add.By >= 0 && add.Max != nil)
 }
 
 // doubt turns the pass of such a commit into no verdict.
@@ -266,4 +273,22 @@ func (k stockKeeper) checkForecast(w *write, o outlook, surelyWritten bool) {
 	case o.now == fail && (o.first || says != pb.StrandedConflict_STRANDED_CONFLICT_EARLIER):
 		k.violate(ruleConflict, "an item does not say that a guard fails", w.item)
 	}
+}
+
+// followsGuardedAdd reports whether a record has had the replay of another branch's add under a guard, since a
+// stranded write's branch left the trunk. That counts as a later write.
+func (t *tenant) followsGuardedAdd(w *write, key string) bool {
+	writes := func(op *pb.Op) bool { return op.Key == key && !op.Check }
+	guards := func(op *pb.Op) bool { return isConditional(op) || isBounded(op) }
+	return slices.ContainsFunc(t.trunk.writes, func(survivor *write) bool {
+		if survivor == nil || survivor.seq <= w.line.fork {
+			return false
+		}
+		of := t.replayedItem(survivor)
+		if of == nil || of.line == w.line {
+			return false
+		}
+		asked := of.item.Asked
+		return hasAdd(asked) && slices.ContainsFunc(asked, guards) && slices.ContainsFunc(asked, writes)
+	})
 }

@@ -3,10 +3,10 @@ package mutants
 // ledgerAnswerMutants are in what an item says of its quota, in a listing's memory, and in numbers across moves.
 var ledgerAnswerMutants = []mutant{
 	oneEdit("ledger: let a verdict of quota hide a stranded replay's conflict",
-		"shard/rules/ledger_verdict.go", "!s.Allows(release.QuotaAfterConflicts) &&", "",
+		"shard/rules/ledger_verdict.go", "!s.judgesAs(release.QuotaAfterConflicts) &&", "",
 		indexStory("TestAQuotaHidesNoConflictOfAStrandedReplay")),
 	oneEdit("ledger: say quota of an item that frees room",
-		"shard/reads/ledger_forecast.go", "if !blocked && described.Conflict == rules.ConflictQuota {", "if false {",
+		"shard/rules/source.go", " || s.Applying == nil", "",
 		indexStory("TestAnItemThatFreesRoomInAnIndexDoesNotSayQuota")),
 	oneEdit("ledger: let an expired key hide a conflict",
 		"shard/rules/ledger_describe.go", "s.judgeListed(item, now)", "s.Judge(item, now)",

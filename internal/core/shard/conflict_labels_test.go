@@ -15,6 +15,7 @@ import (
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 	"tidewell.dev/homeport/internal/release"
 	pb "tidewell.dev/homeport/proto/homeportv1"
+	"tidewell.dev/homeport/test/knownissue"
 )
 
 // shopping returns shards that both have a stock of 5 and an open order, and that order's ETag.
@@ -225,6 +226,21 @@ func TestAnItemTooFarBackToForeseeIsNotCalledGuard(t *testing.T) {
 	bothSay(t, west, west, rules.ConflictGuard, rules.NoConflict, rules.ConflictEarlier, rules.ConflictGuard)
 	west.TrialBytes = 1
 	bothSay(t, west, west, rules.ConflictGuard, rules.NoConflict, rules.ConflictEarlier, rules.ConflictEarlier)
+}
+
+func TestAnItemBehindTenThousandOperationsSaysGuard(t *testing.T) {
+	knownissue.Expect(t, 2082, "says STRANDED_CONFLICT_EARLIER")
+	east, west, _ := shopping(t)
+	for commit := range 11 {
+		east.putAll(1000, func(i int) (string, string) { return fmt.Sprint(commit, "/", i), "1" })
+	}
+	east.make(takeStock(5))
+	strand(east, west, []*pb.Op{takeStock(1)})
+	items := west.storedItems()
+	last := &pb.StrandedWrite{Id: ledger.IDSpelling.EncodeToString(ledger.NameOf(items[len(items)-1]))}
+	if says := west.listedAlone(last).Conflict; says != rules.ConflictGuard {
+		t.Errorf("an order whose stock is gone says %v", says)
+	}
 }
 
 func TestAPageSeesWhatHasChangedSinceThePageBefore(t *testing.T) {

@@ -306,7 +306,7 @@ func (trial *orderTrial) judge(owner *lone, level release.Level) string {
 	inOrder := trial.bulk || len(trial.replayed) == own && slices.IsSorted(trial.replayed)
 	restockedByReplay := stock == `{"n":1}` && !trial.branches[2].cancels
 	switch {
-	case level == release.Newest && !trial.force && restockedByReplay && trial.isOpen(owner):
+	case !trial.force && restockedByReplay && trial.isOpen(owner):
 		return "replays without force left its order open, with the goods restocked"
 	case stock != `{"n":0}` && stock != `{"n":1}`:
 		return "its order was restocked more than once"

@@ -97,14 +97,15 @@ func TestARetriedPutMeetsNoCheckOfItsETag(t *testing.T) {
 }
 
 func TestALaterBranchReopensNoOrderWithoutForce(t *testing.T) {
-	c, opened := openShop(t)
-	c.Strand("acme", commitInShop(mergeIntoOrder(cancelled, opened), addCrates(1)))
-	c.BringBack(East)
-	c.StrandInWest(commitInShop(mergeIntoOrder(`{"status":"packed"}`, opened)))
-	c.BringBack(West)
-	c.Done(West, c.Begin(West, ReplayClean("")), 1)
-	Equal(c, "the ledger", c.Outline(), "replayed, open written")
-	c.WantRecord("order", cancelled)
+	atEachLevel(t, func(c *Cluster, opened string) {
+		c.Strand("acme", commitInShop(mergeIntoOrder(cancelled, opened), addCrates(1)))
+		c.BringBack(East)
+		c.StrandInWest(commitInShop(mergeIntoOrder(`{"status":"packed"}`, opened)))
+		c.BringBack(West)
+		c.Done(West, c.Begin(West, ReplayClean("")), 1)
+		Equal(c, "the ledger", c.Outline(), "replayed, open written")
+		c.WantRecord("order", `{"status":"cancelled","crates":1}`)
+	})
 }
 
 func TestTwoOperatorsAtOnceRestockOnce(t *testing.T) {

@@ -15,8 +15,11 @@ import (
 //   - A write that checks the ETag of a stranded write, which was made again with another result (the same file).
 //   - The retry of a write that 0.2.0 let another tenant's commit resolve (rules/ledger_resolves.go).
 //
-// Release 0.4.0 still makes one: an add whose guard rests on an override that it did not mark
-// (rules/ledger_overrides.go).
+// Release 0.4.0 makes three others:
+//
+//   - An add whose guard rests on an override that it did not mark (rules/ledger_overrides.go).
+//   - A write that undoes what another branch's guarded add has left (the same file).
+//   - A stranded replay whose verdict of `quota` hides the conflict of its original (rules/ledger_verdict.go).
 //
 // Until an upgrade is finished, replicas must apply commands as the earlier release does. So a leader first rehearses
 // each command that could make such a write, and proposes only what the rehearsal allows, and only if no other decision
@@ -64,7 +67,9 @@ func (h *Rehearsal) Screen(request *pb.Request) (found Screening, screened bool)
 // mayBeMisjudged reports whether the rules of the shard's level might replay an item that must be refused.
 func (h *Rehearsal) mayBeMisjudged(item *shardpb.Item) bool {
 	h.LoadOps(item)
-	return h.GuardsAdd(item.Write) || !h.Allows(release.Rolling) && (h.HasDisplaced() || h.ChecksETag(item.Write))
+	amidBranches := len(h.WatchOf(item.Write.Tenant).Forks) > 1
+	return amidBranches || h.GuardsAdd(item.Write) ||
+		!h.Allows(release.Rolling) && (h.HasDisplaced() || h.ChecksETag(item.Write))
 }
 
 func (h *Rehearsal) screenCommit(r *pb.CommitRequest) Screening {

@@ -78,9 +78,6 @@ func (f *forecaster) forecast(described *pb.StrandedWrite, name []byte) {
 	}
 	now := f.now.ObstacleIn(refusal, item)
 	blocked := now != apply.Obstacle{}
-	if !blocked && described.Conflict == rules.ConflictQuota {
-		described.Conflict = rules.NoConflict
-	}
 	if !blocked && (described.Conflict == rules.NoConflict || !f.now.MayBecomeRefused(item)) {
 		return
 	}

@@ -111,7 +111,7 @@ func (j Judging) isMarked(key string, m FieldMark) bool {
 func (j Judging) restsOnOverride(op *edit.Op) bool {
 	if !j.Allows(release.EveryOverrideMarked) {
 		refusedAtLevel4 := j.restsOnOverrideAtLevel4(op)
-		if refusedAtLevel4 || !j.Rehearsing {
+		if refusedAtLevel4 || !j.judgesAs(release.EveryOverrideMarked) {
 			return refusedAtLevel4
 		}
 	}
@@ -218,17 +218,22 @@ func (j Judging) isGuardedInOtherBranch(key string) bool {
 // undoesGuardedAdd names a record in which the item's replay would overwrite what such an add has left.
 func (j Judging) undoesGuardedAdd(records [][]byte) (key string, undoes bool) {
 	w := j.item.Write
-	if !j.Allows(release.EveryOverrideMarked) || len(w.Ops) != len(records) || j.Original(j.item) != j.item {
+	if !j.judgesAs(release.EveryOverrideMarked) || len(j.WatchOf(w.Tenant).Forks) < 2 || len(w.Ops) != len(records) ||
+		j.Original(j.item) != j.item {
 		return "", false
 	}
-	isForeign := func(seq uint64) bool { return seq > j.fork && !j.isOwnBranch(seq) }
+	edited := j.EditedBy(w)
 	for i, op := range w.Ops {
-		if !j.isGuardedInOtherBranch(op.Key) || j.isAsFound(i, records) {
+		edits := edited[op.Key]
+		if onlyAdds(edits) || j.isAsFound(i, records) {
 			continue
 		}
-		edits := j.EditedBy(w)[op.Key]
 		last := j.LastWrite(w.Tenant, op.Key, records[i], j.deletesKnown)
-		if edits == nil || Merges(edits) && slices.ContainsFunc(j.writesMet(w.Tenant, op.Key, last, edits), isForeign) {
+		foreign := slices.DeleteFunc(j.writesMet(w.Tenant, op.Key, last, edits), func(seq uint64) bool {
+			return seq <= j.fork || j.isOwnBranch(seq)
+		})
+		overwrites := edits == nil || len(foreign) > 0
+		if overwrites && j.isGuardedInOtherBranch(op.Key) || slices.ContainsFunc(foreign, j.isUnmarkedGuardedAdd) {
 			return op.Key, true
 		}
 	}

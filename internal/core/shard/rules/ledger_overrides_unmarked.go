@@ -81,6 +81,17 @@ func (j Judging) mayHaveEarlierBranch() bool {
 	})
 }
 
+// isUnmarkedGuardedAdd reports whether the write at a seq is the replay of a guarded add, from below the rule's level.
+func (j Judging) isUnmarkedGuardedAdd(seq uint64) bool {
+	outline := j.replayedAt(seq)
+	if outline == nil || marksOverrides(outline) {
+		return false
+	}
+	item := outline.CloneVT()
+	j.LoadOps(item)
+	return j.GuardsAdd(item.Write)
+}
+
 // looksOrSets is false only for an add with no condition but its min and max.
 func looksOrSets(op *edit.Op) bool { return op.Add == nil || len(marksOfConditions(op)) > 0 }
 

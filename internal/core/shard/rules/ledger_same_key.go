@@ -211,7 +211,7 @@ func (s *Source) judgeListed(item *shardpb.Item, now present) Verdict {
 	if holder == nil || !holder.Within(now.WholeState().KeysExpired) {
 		return v
 	}
-	if other := s.rulesOf(item).judge(s, item, now); other.Conflict != NoConflict && other.Conflict != ConflictQuota {
+	if other := s.rulesOf(item).judge(s, item, now); other.Conflict != NoConflict {
 		return other
 	}
 	return v

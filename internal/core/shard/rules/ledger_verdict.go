@@ -114,8 +114,8 @@ func (s *Source) judgeWrite(item *shardpb.Item, now present) Verdict {
 			return Verdict{Conflict: ConflictWritten, record: key}
 		}
 	}
-	// This leaves out the indexes, so only a rehearsal can confirm it.
-	if v.Conflict == NoConflict && !s.Allows(release.QuotaAfterConflicts) &&
+	// This leaves out the indexes, and the write judges the quota again.
+	if v.Conflict == NoConflict && !s.judgesAs(release.QuotaAfterConflicts) &&
 		!tenant.HasRoomFor(Growth(made.Ops, made.Before).Bytes, now.DefaultQuota()) {
 		v.Conflict = ConflictQuota
 	}

@@ -31,6 +31,12 @@ type Source struct {
 
 func SourceOf(from keyspace.Source) Source { return Source{Reader: ledger.Reader{Source: from}} }
 
+// judgesAs reports whether a rule of some feature level is to be followed. Below that level only a command does
+// without it. A listing and a rehearsal follow it, and a leader proposes no replay that it refuses.
+func (s *Source) judgesAs(level release.Level) bool {
+	return s.Allows(level) || s.Rehearsing || s.Applying == nil
+}
+
 // Keyspace returns the part that reads keys.
 func (s *Source) Keyspace() *keyspace.Source { return &s.Source }
 
