@@ -8,6 +8,8 @@
 
 **Later.** A machine whose calendar was behind, or a backup that was dated ahead, still gave one number again. A restore now goes by the later of its machine's calendar and a node's, and does not wait for a backup's date (`restoresAbove`).
 
-**Test.** `TestARestorePassesOneOfAMomentBefore`.
+**What stands.** If both calendars show the time of an earlier restore, in a cluster that has since been lost, the restore has the same backup, the same empty cluster and the same dates as that one had. Nothing that it can ask differs, so no rule can give another number. A random skip would only make a repeat unlikely, and the date has used the bits.
+
+**Tests.** `TestARestorePassesOneOfAMomentBefore`. `TestARestoreWithTwoWrongCalendarsPassesAnEarlierOne` shows what stands.
 
 **Found by** an independent test, made by a model.

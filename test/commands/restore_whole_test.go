@@ -142,8 +142,10 @@ func TestARestoreGivesBackTheWholeTenant(t *testing.T) {
 	c := harness.Start(t, local.Options{Shards: 1, RTT: 2 * time.Millisecond})
 	m := &changing{t: t, c: c, client: c.Client(), random: rand.New(rand.NewPCG(*restoreSeed, 73))}
 	m.records, m.indexes = map[string]string{}, map[string]string{}
+	m.indexes["x0"] = describeIndex(&pb.IndexDefinition{Fields: []string{"/no"}, Unique: true})
 	create := func() {
-		c.Must(c.Do("east-0", "PUT", "/v1/tenants/shop", `{"home":"east"}`, "Idempotency-Key", "sign-up").OK())
+		const body = `{"home":"east","indexes":{"x0":{"fields":["/no"],"unique":true}}}`
+		c.Must(c.Do("east-0", "PUT", "/v1/tenants/shop", body, "Idempotency-Key", "sign-up").OK())
 	}
 	a := startArchiver(t, c, t.TempDir())
 	create()

@@ -34,7 +34,7 @@ var restoreMutants = []mutant{
 	},
 	{
 		"restore: begin though a cut will refuse the indexes",
-		[]edit{{"../operate/archive/outlook.go", "now.isCut() && changesIndexes", "false"}},
+		[]edit{{"../operate/archive/outlook.go", "now.isCut() && g.changesIndexes()", "false"}},
 		catcher{"test/commands", "TestTheToolsFindEachObstacleBeforeTheyWrite"},
 	},
 	{

@@ -17,6 +17,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"tidewell.dev/homeport/internal/cli/session"
+	"tidewell.dev/homeport/internal/operate/archive/folder"
 	"tidewell.dev/homeport/internal/operate/archive/follow"
 	"tidewell.dev/homeport/internal/operate/archive/past"
 )
@@ -156,7 +157,9 @@ func (w *archiveWatcher) report(p follow.Progress) {
 		Bytes      int64   `json:"bytes"`
 		Gaps       int64   `json:"gaps"`
 		Damaged    int     `json:"damaged"`
-	}{"", w.lag(p).Round(time.Millisecond).Seconds(), p.Copying, p.Writes, p.Records, p.Bytes, p.Gaps, p.Damaged}
+		Folder     int64   `json:"folder_bytes"`
+	}{"", w.lag(p).Round(time.Millisecond).Seconds(), p.Copying, p.Writes, p.Records, p.Bytes, p.Gaps, p.Damaged, 0}
+	line.Folder = folder.Size(w.follower.Dir)
 	text := "Nothing can be restored yet"
 	if !p.Through.IsZero() {
 		line.Through = past.Spell(p.Through.UnixMilli())
@@ -164,6 +167,7 @@ func (w *archiveWatcher) report(p follow.Progress) {
 	}
 	text += fmt.Sprintf("; %s and %s, in %s.", session.Count(int(p.Writes), "write"),
 		session.Count(int(p.Records), "copied record"), humanize.IBytes(uint64(p.Bytes)))
+	text += fmt.Sprintf(" The folder takes %s.", humanize.IBytes(uint64(line.Folder)))
 	if p.Copying {
 		text += " A full copy is under way."
 	}

@@ -91,6 +91,9 @@ func (f *restoreFlags) run(s *session.Session, path string) error {
 	if f.as != "" {
 		described += "\nThe copy is a tenant like any other, so the change feed's consumers will get its records."
 	}
+	if outage := outlook.Outage(); outage != nil {
+		s.Note("Warning: the restore would fail just now: %v", outage)
+	}
 	if f.dryRun {
 		planned.Notes = outlook.Notes
 		planned.Seqs = src.seqsOf(plan.Targets, nil)

@@ -54,7 +54,7 @@ func (c Cluster) DryImport(ctx context.Context, r io.Reader, refused func(*BadLi
 		}
 	}
 	if len(obstacles) > 0 && c.linkState(ctx).isCut() {
-		return totals, ErrNotSafe
+		c.Warn("the import would fail just now: " + ErrNotSafe.Error())
 	}
 	return totals, nil
 }

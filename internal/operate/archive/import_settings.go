@@ -100,11 +100,11 @@ func (d definitions) clashWith(t *pb.Tenant, earlier definitions) error {
 // settleAll gives each tenant the settings of all its lines that come before any failure.
 func (im *importer) settleAll(ctx context.Context, seen *ownLines) {
 	var due []*line
-	for _, lines := range seen.byTenant {
+	for tenant, lines := range seen.byTenant {
 		for len(lines) > 0 && im.stop.precedes(batchOf(lines[len(lines)-1])) {
 			lines = lines[:len(lines)-1]
 		}
-		if len(lines) > 0 {
+		if len(lines) > 0 && im.made.tenant(tenant) != nil { // An interrupted import may not have reached it.
 			due = append(due, merged(lines))
 		}
 	}

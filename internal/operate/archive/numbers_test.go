@@ -3,6 +3,8 @@ package archive
 import (
 	"testing"
 	"time"
+
+	"tidewell.dev/homeport/test/knownissue"
 )
 
 func TestARestoreWithAWrongCalendarPassesAnEarlierOne(t *testing.T) {
@@ -22,5 +24,15 @@ func TestARestoreWithAWrongCalendarPassesAnEarlierOne(t *testing.T) {
 	}
 	if above, err := restoresAbove(1<<52, 0, now+hour, now, now); err == nil {
 		t.Errorf("each restore within the hour goes on at %d", above)
+	}
+}
+
+func TestARestoreWithTwoWrongCalendarsPassesAnEarlierOne(t *testing.T) {
+	knownissue.Stands(t, 1761, "goes on at or below")
+	const hour = 3_600_000
+	now := time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC).UnixMilli()
+	first, _ := restoresAbove(42, 0, now-2*hour, now, now)
+	if second, err := restoresAbove(42, 0, now-2*hour, now-hour, now-hour); err == nil && second <= first {
+		t.Errorf("a later restore whose calendars are both behind goes on at or below %d", first)
 	}
 }

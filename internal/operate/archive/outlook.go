@@ -13,6 +13,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"tidewell.dev/homeport/client"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
@@ -43,24 +44,29 @@ type goal struct {
 	notes []string
 	// obstacle keeps the tenant from being restored at all. After a shortfall it is restored, and the command fails.
 	obstacle, shortfall error
+	// unreachable says that the obstacle is only that its owner could not be asked.
+	unreachable bool
 }
 
 func (g *goal) note(format string, args ...any) {
 	g.notes = append(g.notes, fmt.Sprintf("tenant %s: ", g.own.Tenant)+fmt.Sprintf(format, args...))
 }
 
-// Err says what would make the restore fail.
-func (o *Outlook) Err() error {
+// Err says what would make the restore fail, as far as the cluster could be asked.
+func (o *Outlook) Err() error { return errors.Join(o.failures(false)...) }
+
+// Outage says what would make it fail only for as long as a region or the link is down. That is no fault of the backup.
+func (o *Outlook) Outage() error {
 	if o.cluster.isCut() && len(o.tenants) > 0 {
-		return errors.Join(append(o.failures(), ErrNotSafe)...)
+		return errors.Join(append(o.failures(true), ErrNotSafe)...)
 	}
-	return errors.Join(o.failures()...)
+	return errors.Join(o.failures(true)...)
 }
 
-func (o *Outlook) failures() (all []error) {
+func (o *Outlook) failures(unreachable bool) (all []error) {
 	for _, name := range slices.Sorted(maps.Keys(o.tenants)) {
 		g := o.tenants[name]
-		if err := errors.Join(g.obstacle, g.shortfall); err != nil {
+		if err := errors.Join(g.obstacle, g.shortfall); err != nil && g.unreachable == unreachable {
 			all = append(all, fmt.Errorf("tenant %s: %w", g.own.Tenant, err))
 		}
 	}
@@ -78,6 +84,10 @@ func (c Cluster) Foresee(ctx context.Context, b *Backup, plan *Plan) (*Outlook, 
 	c.lookAtTenants(ctx, b, plan, o.tenants)
 	if err := errors.Join(b.keepRemade(o.tenants), b.tryIndexes(o.tenants), ctx.Err()); err != nil {
 		return nil, err
+	}
+	if o.cluster.isCut() && slices.ContainsFunc(slices.Collect(maps.Values(o.tenants)), (*goal).needsLink) {
+		now := c.awaitLink(ctx)
+		o.cluster.linkDown, o.cluster.survivor = now.linkDown, now.survivor
 	}
 	for _, tenant := range slices.Sorted(maps.Keys(o.tenants)) {
 		g := o.tenants[tenant]
@@ -107,6 +117,7 @@ func (c Cluster) lookAtTenants(ctx context.Context, b *Backup, plan *Plan, goals
 		asking.Go(func() error {
 			if silent.Load() >= mostFailures {
 				g.obstacle = errors.New("so many tenants have failed that it was not tried")
+				g.unreachable = true
 				return nil
 			}
 			g.present, g.obstacle = c.again(ctx, was)
@@ -115,6 +126,7 @@ func (c Cluster) lookAtTenants(ctx context.Context, b *Backup, plan *Plan, goals
 			}
 			if g.obstacle != nil && !errors.Is(g.obstacle, ErrGone) {
 				silent.Add(1)
+				g.unreachable = !errors.Is(g.obstacle, client.ErrForbidden)
 			}
 			if g.obstacle == nil && tenant == was.Name && !hasNoLedger() {
 				listing.Go(func() error {
@@ -235,6 +247,13 @@ func (g *goal) judgeEpoch(savedName string, plan *Plan) error {
 	return nil
 }
 
+func (g *goal) changesIndexes() bool {
+	return len(g.own.Indexes.missingFrom(g.present))+len(g.own.Indexes.othersOf(g.present)) > 0
+}
+
+// needsLink reports whether the tenant needs a safe write, which a cut refuses.
+func (g *goal) needsLink() bool { return g.obstacle == nil && (g.changesIndexes() || !g.inPlace) }
+
 func (g *goal) noteSettings() {
 	if others := g.own.Indexes.othersOf(g.present); len(others) > 0 {
 		g.note("it loses these indexes: %s", strings.Join(others, ", "))
@@ -253,15 +272,16 @@ var errNeedsAdmin = pb.Errorf(pb.Code_CODE_FORBIDDEN,
 
 // obstacleTo says why a tenant cannot be made whole, given its name in the backup.
 func (now circumstances) obstacleTo(b *Backup, tenant string, g *goal) error {
-	changesIndexes := len(g.own.Indexes.missingFrom(g.present))+len(g.own.Indexes.othersOf(g.present)) > 0
 	changesQuota := !hasQuota(g.present, g.own.MaxBytes) || lacksRoom(g.present, g.room(g.present))
 	switch {
 	case g.present == nil && b.uncreatable[tenant] != nil:
 		return b.uncreatable[tenant]
-	case now.lacksRolling() && (changesIndexes || b.needRolling[tenant]):
+	case now.lacksRolling() && (g.changesIndexes() || b.needRolling[tenant]):
 		return errors.New("its indexes, keys or sequences need the cluster's upgrade to be finished")
-	case now.isCut() && changesIndexes:
+	case now.isCut() && g.changesIndexes():
 		return errors.New("its indexes cannot be changed while the link is down")
+	case now.isCut() && !g.inPlace && !now.lacksRolling():
+		return errors.New("its sequences could not be restored while the link is down")
 	case now.notAdmin && (changesQuota || !g.inPlace):
 		return errNeedsAdmin
 	}

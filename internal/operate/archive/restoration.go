@@ -11,7 +11,6 @@ import (
 
 	"tidewell.dev/homeport/client"
 	"tidewell.dev/homeport/internal/limits"
-	"tidewell.dev/homeport/internal/release"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
@@ -267,11 +266,14 @@ func (t *restoration) nameUndoneWrites(ctx context.Context) error {
 	if t.inPlace {
 		undone.First = min(t.own.Seq, t.lastSavedSeq()) + 1
 	}
-	if t.namedUndone || t.level < release.UndoneByRestore || undone.First > undone.Last {
+	if t.namedUndone || undone.First > undone.Last {
 		return nil
 	}
 	t.namedUndone = true
 	_, err := t.commitTo(ctx, t.tenant, []*pb.Op{{Next: &pb.Next{RestoreUndoes: undone}}})
+	if errors.Is(err, client.ErrConflict) || errors.Is(err, client.ErrInvalid) {
+		return nil // The upgrade is not finished, or the node runs the previous release.
+	}
 	return err
 }
 

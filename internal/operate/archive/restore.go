@@ -10,7 +10,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"tidewell.dev/homeport/internal/release"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
@@ -30,8 +29,7 @@ func (c Cluster) Restore(ctx context.Context, b *Backup, plan *Plan) (Totals, er
 	}
 	goals := maps.Clone(outlook.tenants)
 	maps.DeleteFunc(goals, func(_ string, g *goal) bool { return g.obstacle != nil })
-	r := &restorer{writer: c.newWriter(), backup: b, plan: plan, level: outlook.cluster.level}
-	r.compared = newWindow(heldBytes)
+	r := &restorer{writer: c.newWriter(), backup: b, plan: plan, compared: newWindow(heldBytes)}
 	err = r.makeRoom(ctx, goals)
 	if err == nil {
 		err = r.pass(ctx, goals)
@@ -48,7 +46,7 @@ func (c Cluster) Restore(ctx context.Context, b *Backup, plan *Plan) (Totals, er
 	if len(plan.Targets) == 1 {
 		totals.Token = r.lastToken
 	}
-	return totals, errors.Join(slices.Concat(outlook.failures(), r.failures, undone, []error{err})...)
+	return totals, errors.Join(slices.Concat(outlook.failures(true), outlook.failures(false), r.failures, undone, []error{err})...)
 }
 
 // restorer is what the tenants of one restore share.
@@ -56,7 +54,6 @@ type restorer struct {
 	*writer
 	backup *Backup
 	plan   *Plan
-	level  release.Level
 	// compared bounds what is held of the records that the tenants have now.
 	compared window
 	// onlyFreeing has a pass make no change that takes room.
@@ -85,8 +82,7 @@ func (r *restorer) makeRoom(ctx context.Context, goals map[string]*goal) error {
 		return nil
 	}
 	// A tenant that fails here is tried again in the full pass, which has the last word.
-	freeing := &restorer{writer: r.writer, backup: r.backup, plan: r.plan, level: r.level}
-	freeing.compared, freeing.onlyFreeing = r.compared, true
+	freeing := &restorer{writer: r.writer, backup: r.backup, plan: r.plan, compared: r.compared, onlyFreeing: true}
 	return freeing.pass(ctx, tight)
 }
 

@@ -66,3 +66,17 @@ func List(dir string) ([]Generation, error) {
 	}
 	return all, nil
 }
+
+// Size returns the bytes that an archive's files take. It passes over any that cannot be seen.
+func Size(dir string) (bytes int64) {
+	entries, _ := os.ReadDir(dir)
+	for _, entry := range entries {
+		if _, ours := parseName(entry.Name()); !ours {
+			continue
+		}
+		if info, err := entry.Info(); err == nil {
+			bytes += info.Size()
+		}
+	}
+	return bytes
+}

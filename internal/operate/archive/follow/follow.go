@@ -109,7 +109,6 @@ func (f *Follower) Run(ctx context.Context) error {
 		return err
 	}
 	defer release()
-	f.ended = map[uint64]*folder.File{}
 	for ctx.Err() == nil {
 		err := f.record(ctx)
 		switch {
@@ -144,6 +143,7 @@ func pause(ctx context.Context, d time.Duration) bool {
 func (f *Follower) record(ctx context.Context) error {
 	ctx, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
+	f.ended = map[uint64]*folder.File{} // The folder may have been replaced, and its generations numbered anew.
 	running, next, err := f.resume(ctx)
 	f.running.Store(new(running))
 	if err != nil {

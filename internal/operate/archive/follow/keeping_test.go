@@ -4,10 +4,12 @@ import (
 	"context"
 	"fmt"
 	"os"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"tidewell.dev/homeport/internal/operate/archive/folder"
 	"tidewell.dev/homeport/internal/operate/archive/past"
 )
 
@@ -207,5 +209,58 @@ func TestAnEarlierCopyIsNoWitnessOfAMissingFile(t *testing.T) {
 			}
 		}
 		m.refuses(at, "acme", "is missing")
+	})
+}
+
+// This is the peak at a hundredth of its size, with pages that take as long as a busy cluster's.
+func TestALargeClusterIsKeptUpWith(t *testing.T) {
+	story(t, func(m *model) {
+		m.shards, m.pageItems = 48, 10
+		for i := range 250 {
+			m.create(fmt.Sprint("shop-", i))
+		}
+		stop := m.follow()
+		for i := range 250 * 20 {
+			m.put(fmt.Sprint("shop-", i%250), "k", fmt.Sprint(i))
+			time.Sleep(4 * time.Millisecond)
+		}
+		at := time.Now()
+		stop()
+		m.has(at)
+	})
+}
+
+func TestAFullFolderGivesUpItsSpareFilesAtOnce(t *testing.T) {
+	story(t, func(m *model) {
+		stop := m.follow()
+		m.work(45*time.Second, "acme")
+		at := time.Now()
+		stop()
+		running, _, err := m.follower().resume(m.Context())
+		if err != nil {
+			m.Fatal(err)
+		}
+		before := folder.Size(m.dir)
+		running[0].lacksRoom.Store(true)
+		err = running[0].review(map[folder.Name]time.Time{})
+		if err != nil || folder.Size(m.dir) >= before || len(m.files()) != len(running[0].chain) {
+			m.Errorf("the folder still has %v: %v", m.files(), err)
+		}
+		m.has(at)
+	})
+}
+
+func TestDamagedLastFilesAreNotTakenForTheEnd(t *testing.T) {
+	story(t, func(m *model) {
+		m.create("acme")
+		m.follow()()
+		files := m.files()
+		for i, name := range []folder.Name{files[len(files)-1], files[len(files)-2]} {
+			spoil["summary"](m.path(name))
+			warned := slices.Contains(m.versions("acme", "k"), "gap")
+			if err := past.Verify(m.Context(), m.dir); (err != nil) != (i == 1) || warned != (i == 1) {
+				m.Errorf("with %d damaged files, the history warned (%v), and a verification says %v", i+1, warned, err)
+			}
+		}
 	})
 }

@@ -50,6 +50,9 @@ type model struct {
 	overstated time.Duration
 	// slowCopies is how long a new reader's lag stays unknown.
 	slowCopies time.Duration
+	// shards is what its status says. A page has at most pageItems from the log, unless that is zero.
+	shards    uint32
+	pageItems int
 }
 
 type happening struct {
@@ -173,7 +176,7 @@ func (m *model) trim() {
 func (m *model) Status(context.Context, *pb.StatusRequest) (*pb.StatusResponse, error) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	status := &pb.StatusResponse{ShardCount: 4, LogReachSeconds: 1e6}
+	status := &pb.StatusResponse{ShardCount: max(m.shards, 4), LogReachSeconds: 1e6}
 	if m.trimmed > 0 {
 		status.LogReachSeconds = time.Since(time.UnixMilli(m.log[m.trimmed-1].at)).Seconds()
 	}
@@ -208,7 +211,12 @@ func (m *model) page(q *pb.ChangesRequest, cursor string) *pb.ChangesResponse {
 	for _, name := range parts[1:] {
 		due[name] = true
 	}
+	end := len(m.log)
 	for i, h := range m.log[place:] {
+		if m.pageItems > 0 && len(page.Items) == m.pageItems {
+			end, page.LagSeconds = place+i, time.Since(time.UnixMilli(h.at-1)).Seconds()
+			break
+		}
 		switch {
 		case !wants(h.Tenant) || due[h.Tenant]:
 		case cursor == "" || place < m.trimmed:
@@ -243,7 +251,7 @@ func (m *model) page(q *pb.ChangesRequest, cursor string) *pb.ChangesResponse {
 			page.Items = append(page.Items, &pb.Change{Kind: pb.ChangeSettings, Tenant: name, Tenants: settings})
 		}
 	}
-	page.Next = strings.Join(append([]string{strconv.Itoa(len(m.log))}, page.Damaged...), " ")
+	page.Next = strings.Join(append([]string{strconv.Itoa(end)}, page.Damaged...), " ")
 	return page
 }
 

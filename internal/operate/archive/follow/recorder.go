@@ -7,6 +7,8 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
+	"syscall"
 	"time"
 
 	"tidewell.dev/homeport/internal/operate/archive/folder"
@@ -31,6 +33,9 @@ type recorder struct {
 	durable folder.Summary
 	// number is the highest that a file has had, or is being given.
 	number uint64
+
+	// lacksRoom says that the folder's disk was full when the last file was to be written.
+	lacksRoom atomic.Bool
 
 	// full wakes the writer of files early.
 	full    chan struct{}
@@ -161,6 +166,7 @@ func (r *recorder) writeFiles(ctx context.Context) error {
 func (r *recorder) persist(ctx context.Context, b *batch) error {
 	for attempt := 0; ; attempt++ {
 		err := r.write(b)
+		r.lacksRoom.Store(errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT))
 		switch _, isHole := errors.AsType[*folder.Hole](err); {
 		case err == nil || isHole:
 			return err

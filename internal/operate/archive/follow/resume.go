@@ -14,8 +14,11 @@ import (
 const (
 	// verifiedBytes of a generation's newest files are read through at each start.
 	verifiedBytes = 256 << 20
-	// partitions of the feed are read side by side, unless the cluster has too many shards for so few cursors.
-	partitions = 4
+	// Partitions of the feed are read side by side, a page at a time. A page has a thousand writes, and may take a fifth
+	// of a second in a busy cluster. So a cluster of more shards, which takes more writes, gets more partitions.
+	shardsAPartition = 3
+	fewestPartitions = 4
+	mostPartitions   = 32
 )
 
 // resume returns a recorder for each generation that is unfinished, oldest first, and the number for the next.
@@ -134,6 +137,8 @@ func (f *Follower) newGeneration(ctx context.Context, id uint64) (*recorder, err
 	if err != nil {
 		return nil, err
 	}
-	parts := max(partitions, 2*int(status.ShardCount)/limits.FeedShards+1)
+	shards := int(status.ShardCount)
+	parts := max(fewestPartitions, min(shards/shardsAPartition, mostPartitions))
+	parts = max(parts, 2*shards/limits.FeedShards+1) // A cursor has room for only so many.
 	return f.newRecorder(id, 0, nil, folder.Summary{Parts: make([]folder.Part, parts)}), nil
 }

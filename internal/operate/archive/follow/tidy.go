@@ -12,7 +12,8 @@ import (
 	"tidewell.dev/homeport/internal/operate/archive/folder"
 )
 
-// spareFor is how long a file stays once its chain does without it. A restore may be reading it from a bucket.
+// spareFor is how long a file stays once its chain does without it, unless its room is needed. A restore may be
+// reading it from a bucket.
 const spareFor = 5 * time.Minute
 
 // tidy merges a generation's files, deletes those that are spare, and looks for any that are missing or are not its own.
@@ -67,9 +68,9 @@ func (r *recorder) review(spareSince map[folder.Name]time.Time) error {
 		switch since, known := spareSince[name]; {
 		case name.Number > chain.Last().Name.Number: // It has been written since the chain was looked at.
 		case chain.Last().Frozen(name):
-		case !known:
+		case !known && !r.lacksRoom.Load():
 			spareSince[name] = time.Now()
-		case time.Since(since) >= spareFor:
+		case time.Since(since) >= spareFor || r.lacksRoom.Load():
 			if err := r.remove(name); err != nil {
 				return err
 			}

@@ -56,6 +56,9 @@ func (a *Archive) History(tenant, key string, take func(Version) error, lacks fu
 			lacks(gap(last.Damaged[tenant], "until its damaged record is mended"))
 		}
 	}
+	if err := a.CutShort(); err != nil {
+		lacks(err)
+	}
 	return h.known, nil
 }
 

@@ -120,6 +120,20 @@ func (a *Archive) Describe() string {
 	return text
 }
 
+// CutShort returns an error if the archive went on beyond its last sound file. One further file proves nothing, since
+// it may be being written.
+func (a *Archive) CutShort() error {
+	newest := a.chains[len(a.chains)-1]
+	unreadable := newest.names
+	if newest.last != nil {
+		unreadable = unreadable[len(unreadable.UpTo(newest.last.Name.Number)):]
+	}
+	if len(unreadable) < 2 {
+		return nil
+	}
+	return fmt.Errorf("its last files, %s to %s, are damaged", unreadable[0], unreadable[len(unreadable)-1])
+}
+
 // ErrNotKept means that an archive does not have a time, or does not have a tenant whole at that time.
 var ErrNotKept = errors.New("the archive does not have that time")
 

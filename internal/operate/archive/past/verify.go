@@ -27,7 +27,7 @@ func verify(ctx context.Context, dir string, sound map[folder.Name]bool) error {
 	if err != nil {
 		return err
 	}
-	var flaws []error
+	flaws := []error{a.CutShort()}
 	if len(a.Spans()) > 1 {
 		flaws = append(flaws, fmt.Errorf("files are missing between its copies: %s", a.Describe()))
 	}
