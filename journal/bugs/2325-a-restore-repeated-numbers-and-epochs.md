@@ -10,6 +10,6 @@
 
 **Cost.** Restored tenants have epochs of 15 or 16 digits. The import of numbers into another tenant needs an admin's token.
 
-**Test.** `TestARestoreGivesBackTheWholeTenant`, `TestTheToolsFindEachObstacleBeforeTheyWrite`, `backup.txtar`.
+**Test.** `TestARestoreGivesBackTheWholeTenant`, `TestTheToolsFindEachObstacleBeforeTheyWrite`, `backup.txtar`. Part of `TestATenantThatWasMadeReadyIsFilledOnlyAboveTheSavedEpochs` is marked.
 
 **Found by** a model, testing on real processes.

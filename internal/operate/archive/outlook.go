@@ -183,7 +183,7 @@ func (g *goal) amend(exactTime bool) {
 	}
 	if len(undone) > 0 {
 		g.shortfall = fmt.Errorf("%w, stranded, and made again later; look at each with `homeport stranded show`, "+
-			"and make it again by hand: %s", ErrUndoesWrite, strings.Join(undone, " "))
+			"and make it again if they lack it: %s", ErrUndoesWrite, strings.Join(undone, " "))
 	}
 }
 

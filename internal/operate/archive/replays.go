@@ -94,15 +94,17 @@ func (d documents) keep(item *pb.StrandedWrite, exactTime bool) bool {
 		return false
 	}
 	asFound := map[string]bool{}
-	allAsFound, allAsLeft, created := true, true, false
+	allAsFound, allAsLeft, hasCreated := true, true, false
 	for _, op := range item.Ops {
 		asFound[op.Key] = bytes.Equal(d[op.Key], op.Before)
 		allAsFound = allAsFound && asFound[op.Key]
 		allAsLeft = allAsLeft && bytes.Equal(d[op.Key], op.Value)
-		created = created || len(op.Before) == 0 && len(op.Value) > 0
+		hasCreated = hasCreated || len(op.Before) == 0 && len(op.Value) > 0 && len(d[op.Key]) > 0
 	}
 	switch {
-	case allAsLeft && (len(item.Asked) == 0 || created): // Another write's add may have left the same sum.
+	case allAsLeft && (len(item.Asked) == 0 || hasCreated): // Another write's add may have left the same sum.
+		return true
+	case item.State != replayed && hasCreated: // Its client had made it again, and the ledger learned of that later.
 		return true
 	case item.State != replayed || !allAsFound && (len(item.Asked) == 0 || !exactTime):
 		return false

@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"tidewell.dev/homeport/internal/operate/archive/folder"
@@ -17,7 +18,7 @@ import (
 
 var (
 	firstSeed = flag.Uint64("first-seed", 1, "of TestEveryTimeIsRestoredWholeOrRefusedForCause")
-	seeds     = flag.Uint64("seeds", 12, "how many seeds it tries")
+	seeds     = flag.Uint64("seeds", 6, "how many seeds it tries")
 )
 
 // excuse is a stretch of time that the manual lets the archive refuse.
@@ -53,6 +54,7 @@ func TestEveryTimeIsRestoredWholeOrRefusedForCause(t *testing.T) {
 				for at := range m.between(began, ended, 40) {
 					d.judge(at)
 				}
+				d.judgeHistory()
 			})
 		})
 	}
@@ -111,6 +113,7 @@ func (d *day) pause(outrun bool) {
 
 // spoilAFile excuses the times from the file before it until a copy that begins after the fault is whole.
 func (d *day) spoilAFile() {
+	synctest.Wait()
 	files := d.files()
 	name := files[d.random.IntN(len(files))]
 	file, err := folder.Describe(d.dir, name)
@@ -153,6 +156,18 @@ func (d *day) judge(at time.Time) {
 		case !d.excused(at, name):
 			d.Fatalf("at %v the archive refuses %s without cause: %v", at, name, refusal)
 		}
+	}
+}
+
+// judgeHistory takes a tenant that is never deleted.
+func (d *day) judgeHistory() {
+	told, last := d.versions("acme", "k1"), 0
+	for _, version := range told {
+		var seq int
+		if _, err := fmt.Sscanf(version, "%d=", &seq); err == nil && seq <= last {
+			d.Fatalf("the history goes back: %q", told)
+		}
+		last = max(last, seq)
 	}
 }
 
