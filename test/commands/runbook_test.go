@@ -29,7 +29,8 @@ func runbookCommands(t *testing.T) (commands []string) {
 		t.Fatal(err)
 	}
 	steps, _, _ := strings.Cut(string(page), "\n## ")
-	for _, found := range regexp.MustCompile("(?s)```sh\n(.*?)```|\\| `(homeport [^`]*)` \\|").FindAllStringSubmatch(steps, -1) {
+	command := regexp.MustCompile("(?s)```sh\n(.*?)```|\\| `(homeport [^`]*)` \\|")
+	for _, found := range command.FindAllStringSubmatch(steps, -1) {
 		commands = append(commands, found[1]+found[2])
 	}
 	return commands
@@ -124,8 +125,9 @@ func TestTheRunbookIsFollowedWordForWordWhileBuyersWrite(t *testing.T) {
 	a.awaitPast(time.Now())
 
 	defer harness.Run(t, "local", "down", "--dir", filepath.Join(desk, "scratch"))
+	here := strings.NewReplacer("/mnt/archive", a.dir, "2027-01-10T14:05:00Z", past.Spell(before.UnixMilli()))
 	follow := func(step string) {
-		step = strings.NewReplacer("/mnt/archive", a.dir, "2027-01-10T14:05:00Z", past.Spell(before.UnixMilli())).Replace(step)
+		step = here.Replace(step)
 		shell := exec.CommandContext(ctx, "bash", "-euo", "pipefail", "-c", step)
 		shell.Dir = desk
 		shell.Env = append(os.Environ(), "HOMEPORT_CLUSTER="+c.LayoutPath(), "HOMEPORT_TOKEN="+c.Token,

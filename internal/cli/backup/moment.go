@@ -79,7 +79,8 @@ func parseAt(text string, a *past.Archive) (time.Time, error) {
 	spans := a.Spans()
 	switch {
 	case text == "end" && a.CutShort() != nil:
-		return time.Time{}, fmt.Errorf("the archive has lost its end: %w; give --at a time, for %s", a.CutShort(), a.Describe())
+		return time.Time{}, fmt.Errorf("the archive has lost its end: %w; give --at a time, for %s",
+			a.CutShort(), a.Describe())
 	case text == "end" && len(spans) > 0:
 		return spans[len(spans)-1].To, nil
 	case text == "end":

@@ -23,7 +23,9 @@ func (l *line) highestNumber() uint64 {
 // passNumbers has a tenant's sequences go on above every number that the saved tenant has given, before it was saved or
 // after. It returns its write, or nil if it made none. Only the very tenant that was saved has never stopped counting.
 // A line with no numbers proves nothing, since the first may have come a moment later.
-func (w *writer) passNumbers(ctx context.Context, t *pb.Tenant, own *line, taken time.Time) (*pb.CommitResponse, error) {
+func (w *writer) passNumbers(
+	ctx context.Context, t *pb.Tenant, own *line, taken time.Time,
+) (*pb.CommitResponse, error) {
 	saved := own.highestNumber()
 	if t.GetNumbers() >= saved {
 		if same, err := w.isSaved(ctx, own, t); same || err != nil {
@@ -48,7 +50,9 @@ func (w *writer) passNumbers(ctx context.Context, t *pb.Tenant, own *line, taken
 
 // skipByDate returns what a tenant's numbers or epochs are to pass, given the highest that was saved and the highest
 // that it has. Nothing tells how far the saved tenant's have risen since, but neither rise as fast as the calendar.
-func (w *writer) skipByDate(ctx context.Context, tenant string, saved, present uint64, taken time.Time) (uint64, error) {
+func (w *writer) skipByDate(
+	ctx context.Context, tenant string, saved, present uint64, taken time.Time,
+) (uint64, error) {
 	ahead, err := w.compareCalendars(ctx, tenant)
 	if err != nil {
 		return 0, fmt.Errorf("its epochs and sequences go on by the date, and the cluster's is not known: %w", err)

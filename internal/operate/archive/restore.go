@@ -46,7 +46,8 @@ func (c Cluster) Restore(ctx context.Context, b *Backup, plan *Plan) (Totals, er
 	if len(plan.Targets) == 1 {
 		totals.Token = r.lastToken
 	}
-	return totals, errors.Join(slices.Concat(outlook.failures(true), outlook.failures(false), r.failures, undone, []error{err})...)
+	failures := slices.Concat(outlook.failures(true), outlook.failures(false), r.failures, undone)
+	return totals, errors.Join(append(failures, err)...)
 }
 
 // restorer is what the tenants of one restore share.
@@ -67,8 +68,8 @@ type restorer struct {
 	lastToken string
 }
 
-// makeRoom is for the tenants that have several slices, and a quota or indexes. Their first slices may need the bytes or
-// the unique values that their last free.
+// makeRoom is for the tenants that have several slices, and a quota or indexes. Their first slices may need the bytes
+// or the unique values that their last free.
 func (r *restorer) makeRoom(ctx context.Context, goals map[string]*goal) error {
 	tight := map[string]*goal{}
 	for _, tenant := range r.backup.sliced {

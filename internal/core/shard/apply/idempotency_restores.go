@@ -32,7 +32,8 @@ func noteUndone(n *shardpb.Numbers, run *pb.Seqs) {
 func (c *Change) isUndoneByRestore(tenant string, write *keyspace.IdempotencyRecord) bool {
 	var n shardpb.Numbers
 	c.Load(c.Named(schema.Sequences, tenant), &n)
-	return slices.ContainsFunc(n.Undone, func(run *pb.Seqs) bool { return run.First <= write.Seq && write.Seq <= run.Last })
+	hasWrite := func(run *pb.Seqs) bool { return run.First <= write.Seq && write.Seq <= run.Last }
+	return slices.ContainsFunc(n.Undone, hasWrite)
 }
 
 func errUndoneByRestore() *pb.Error {

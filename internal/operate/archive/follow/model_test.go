@@ -84,7 +84,9 @@ func newModel(t *testing.T) *model {
 func applyTo(tenants map[string]*state, c *pb.Change) {
 	switch t := tenants[c.Tenant]; c.Kind {
 	case pb.ChangeReset:
-		tenants[c.Tenant] = &state{creation: c.Tenants[0].Creation, records: map[string]string{}, indexes: map[string]string{}}
+		tenants[c.Tenant] = &state{
+			creation: c.Tenants[0].Creation, records: map[string]string{}, indexes: map[string]string{},
+		}
 	case pb.ChangeDeleted:
 		delete(tenants, c.Tenant)
 	case pb.ChangeQuota:
