@@ -15,7 +15,7 @@ var restoreMutants = []mutant{
 	{
 		"restore: put over unique values",
 		[]edit{{"../operate/archive/restoration.go", "len(t.unique) > 0 &&", "false &&"}},
-		catcher{"test/commands", "TestWhatThePreviousReleaseSavedIsRestored"},
+		catcher{"test/commands", "TestARestoreGivesBackTheWholeTenant"},
 	},
 	{
 		"restore: skip no epochs",
