@@ -15,6 +15,7 @@ const AbandonsOlderHalf = fifth
 
 // UndoneByRestore has a restore name the writes that it undoes, and refuses their repeats.
 const UndoneByRestore = fifth
+
 // IndexRequests defines and drops indexes as writes are made: once for each key, and in one entry for each request.
 const IndexRequests = fifth
 
@@ -23,6 +24,7 @@ const SafeBuilds = fifth
 
 // IndexTurns has tenants' builds take turns, and lets a dropped index's rows go while builds wait for room.
 const IndexTurns = fifth
+
 // QuotaAfterConflicts leaves a replay's quota to the write itself, so that a verdict of `quota` hides no conflict.
 const QuotaAfterConflicts = fifth
 

@@ -8,6 +8,6 @@
 
 **Cost.** One more quorum read for each tenant. A backup with indexes is read once more, with a hash in memory for each row of one tenant's unique indexes.
 
-**Test.** `TestARestoreGivesBackTheWholeTenant`, `TestTheToolsFindEachObstacleBeforeTheyWrite`.
+**Test.** `TestARestoreGivesBackTheWholeTenant`, `TestNoUniqueIndexStopsARestore`, `TestTheToolsFindEachObstacleBeforeTheyWrite`.
 
 **Found by** a model, testing on real processes.

@@ -317,3 +317,28 @@ func TestWhatThePreviousReleaseSavedIsRestored(t *testing.T) {
 		}
 	}
 }
+
+// The records are too many for one commit, and each has the value that another is to get.
+func TestNoUniqueIndexStopsARestore(t *testing.T) {
+	t.Parallel()
+	c := harness.Start(t, local.Options{Shards: 1, RTT: 2 * time.Millisecond})
+	const records = 1500
+	fill := func(valueOf func(i int) int) {
+		var lines strings.Builder
+		lines.WriteString(`{"tenant":"shop","home":"east","indexes":{"no":{"fields":["/no"],"unique":true}}}` + "\n")
+		for i := range records {
+			fmt.Fprintf(&lines, `{"tenant":"shop","key":"k%04d","value":{"no":%d}}`+"\n", i, valueOf(i))
+		}
+		_, err := toolsFor(c).Import(t.Context(), strings.NewReader(lines.String()))
+		c.Must(err)
+	}
+	fill(func(i int) int { return i })
+	want, backup := readWhole(t, c, "shop"), filepath.Join(t.TempDir(), "backup")
+	homeport(t, c, "backup", backup)
+	homeport(t, c, "index", "delete", "shop", "no")
+	fill(func(i int) int { return records - 1 - i })
+	homeport(t, c, "restore", backup, "--yes")
+	if readWhole(t, c, "shop") != want {
+		t.Error("the tenant is not as it was saved")
+	}
+}

@@ -15,7 +15,7 @@ var restoreMutants = []mutant{
 	{
 		"restore: put over unique values",
 		[]edit{{"../operate/archive/restoration.go", "len(t.unique) > 0 &&", "false &&"}},
-		catcher{"test/commands", "TestARestoreGivesBackTheWholeTenant"},
+		catcher{"test/commands", "TestNoUniqueIndexStopsARestore"},
 	},
 	{
 		"restore: skip no epochs",
