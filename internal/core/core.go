@@ -153,7 +153,7 @@ func Start(m machine.Machine, c Config) (*Core, error) {
 		Resolve: d.Resolve, Handicap: handicap, Watermark: c.Watermark, VouchAfter: c.VouchAfter, NewJob: c.NewJob,
 		MoreHotBytes: c.MoreHotBytes, LeastUnsavedBytes: c.LeastUnsavedBytes,
 		NewestLevel: c.NewestLevel, AtLevel: c.AtLevel, NeedsSteadyLead: r.NeedsSteadyLead,
-		ReadsQueue:     c.ReadsQueue,
+		ReadsQueue: c.ReadsQueue, SendingHeldUpFor: link.HeldUpFor,
 		RemoteReplicas: link.RemoteReplicas, Recall: rebuild.Recall, Unsent: link.Unsent,
 		Rebuild: rebuild.FromProposals, Scavenge: rebuild.Scavenge, Splice: rebuild.Splice, Adjoins: rebuild.Adjoins,
 		Labelled: salvage.NeedsLabel, ContentBytes: shard.DocumentBytes,

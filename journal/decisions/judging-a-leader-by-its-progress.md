@@ -13,6 +13,7 @@ up, not hung, and with all that they know of applied.
 | What waits | For how long | Verdict |
 |---|---|---|
 | A committed entry, to be applied | 3 s | `Hung`, and `Sick` 2 s later. The evidence goes on while it follows |
+| One piece of a backlog, to be read for the other region | 3 s | The same. No peer has that work to compare with |
 | An entry or a roll call, for any follower's answer | Over 100 ms, four times the cell's timed waits, and the entries' size at 4 MiB a second; in more than one period in nine, until that adds up to 2 s. Only 750 ms count after each prompt answer | `Hung`, and `Sick` for a minute, or four after a relapse |
 | The same, with no answer at all | 3 s beyond their size | The same |
 

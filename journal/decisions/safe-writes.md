@@ -40,6 +40,6 @@ The second row goes only if a name is never used twice, and a lost setting is on
 
 ## What stands
 
-From the moment that the deposed region has rejoined, new safe writes wait behind the backlog. If that region dies again before it is reinstated, they are refused until it returns, since the survivor does not take over a second time. To close that gap the survivor would have to log the end of its outage, and the other region's own guard (`mayLackOutage`) would have to hear of it. That changes the reinstatement and its model, and was not built.
+From the moment that the deposed region has rejoined, new safe writes wait behind the backlog. If that region dies again before it is reinstated, they are refused until it returns, since the survivor does not take over a second time. To close that gap the survivor would have to log the end of its outage, and the other region's own guard (`mayLackOutage`) would have to hear of it. That changes the reinstatement and its model, and was not built. (Later: the survivor does take over again, so the gap ends by itself. See [2344](../bugs/2344-a-cut-after-a-rejoin-refused-new-tenants.md).)
 
 Replays from the ledger wait for no other region. So a replayed creation can be stranded again with the writes that followed it, and its items then open again.

@@ -1,6 +1,9 @@
 package mutants
 
-var makesNoProgress = healthStory("TestALeaderThatMakesNoProgressIsReplacedWithinTenSecondsAndNamed")
+var (
+	makesNoProgress = healthStory("TestALeaderThatMakesNoProgressIsReplacedWithinTenSecondsAndNamed")
+	lagCovers       = healthStory("TestLagCoversWhatALeaderHasCommittedAndNotApplied")
+)
 
 // progressMutants each let one node, or one size of cluster, stop a shard.
 var progressMutants = []mutant{
@@ -19,6 +22,35 @@ var progressMutants = []mutant{
 		healthStory("TestANetworkThatLosesEveryNodesPacketsLetsLeadershipRest")),
 	oneEdit("progress: excuse a successor for ever",
 		"health/burden.go", "b.left -= elapsed", "", catcher{"internal/core/health", "TestAnExcuseIsNeverRenewed"}),
+	oneEdit("progress: let a leader send nothing",
+		"health/progress.go", "o.Applying, o.Sending)", "o.Applying)",
+		healthStory("TestALeaderThatCannotReadItsBacklogIsReplacedWithinTenSecondsAndNamed")),
+	oneEdit("progress: date what a leader has applied by when it led",
+		"shard/shard.go", "s.Group.AppliedAsOf()", "s.Group.LedAt()", lagCovers),
+	oneEdit("progress: let a shard rest with a write under way",
+		"shard/mirror/rest.go", " && !s.shard.Proposing()", "", lagCovers),
+	oneEdit("progress: have a drain wait for the node that is leaving",
+		"region/directory/moves.go", "seen.Settled || drains", "seen.Settled || drains && false",
+		healthStory("TestADrainEndsWithoutTheNodeThatIsLeaving")),
+	oneEdit("progress: keep the lease of a region that commits nothing",
+		"region/lease/leadership.go", " || l.makesWay()", "", healthStory("TestARegionThatCanCommitNothingIsTakenOver")),
+	oneEdit("progress: fall silent though only this region can grant the other's lease",
+		"region/lease/leadership.go", " && k.link.witnessAnswers(l.s.m.Now())", "",
+		healthStory("TestARegionThatCanCommitNothingStillGrantsALeaseThatTheWitnessCannot")),
+	oneEdit("progress: have a routine move make a node unready",
+		"raft/replica/current.go", " && !pv.spare()", "", healthStory("TestARoutineMoveMakesNoNodeUnready")),
+	oneEdit("progress: be ready while a shard waits for its third replica",
+		"raft/replica/current.go", "current >= max(len(pv.placement), usualVoters)", "current > 0",
+		healthStory("TestANodeThatReplacesADeadOneIsUnready")),
+	oneEdit("progress: reinstate before the log says that the outage was delivered",
+		"shard/mirror/outage.go", "s.shard.KnownDelivered() < end.own", "false",
+		catcher{"test/stories/takeovers", "TestWhatWasSafeInAnOutageStaysSoThroughACutJustAfterIt"}),
+	oneEdit("progress: have a survivor that stalls count the silence again",
+		"region/lease/takeover.go", "max(k.listensSince,", "max(k.awake,",
+		catcher{"test/stories/takeovers", "TestAStallOfTheSurvivorDoesNotBeginItsWaitAgain"}),
+	oneEdit("progress: have a witness that stalls count the silence again",
+		"region/witness/boot.go", "-max(heardAlone, 0)", "0 * heardAlone",
+		catcher{"test/stories/takeovers", "TestAWitnessThatStallsHalfTheTimeStillVotes"}),
 }
 
 func init() { mutants = append(mutants, progressMutants...) }

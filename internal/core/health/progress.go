@@ -8,7 +8,7 @@ import (
 )
 
 // Timing calls finds only the faults that somebody thought of. So a node is also judged by the outcome: whether the
-// entries that it was given get committed and applied. An entry counts against the node only while its peers stand
+// entries that it was given get committed, applied and sent. An entry counts against the node only while its peers stand
 // ready and have nothing to do, since overload holds up all of a cell.
 const (
 	// stalledAfter is how long an entry may wait on this node alone, before the node is Hung whatever the reason.
@@ -30,6 +30,8 @@ const (
 type Owed struct {
 	// Applying is how long some replica has waited to apply what is committed, while a peer had applied all of that.
 	Applying time.Duration
+	// Sending is how long it has been getting one piece of a backlog ready for the other region.
+	Sending time.Duration
 	// Committing is how long the node has waited as a leader for any follower's answer, though a majority of the group
 	// stood ready. Bytes is the size of all that it has proposed and not yet applied.
 	Committing time.Duration
@@ -38,7 +40,7 @@ type Owed struct {
 
 // progress decides whether a node gets its entries through.
 type progress struct {
-	// These are the longest of this period. The second leaves out what the entries' size accounts for.
+	// These are the longest of this period. The first covers sending, and the second leaves out what the entries' size accounts for.
 	applying, committing time.Duration
 	// overdueFor rises with each period in which a commit is overdue, and falls slowly with each other.
 	overdueFor time.Duration
@@ -49,7 +51,7 @@ type progress struct {
 }
 
 func (p *progress) sample(o Owed) {
-	p.applying = max(p.applying, o.Applying)
+	p.applying = max(p.applying, o.Applying, o.Sending)
 	p.committing = max(p.committing, o.Committing-time.Duration(o.Bytes)*time.Second/leastCommitRate)
 }
 
@@ -59,7 +61,8 @@ func (p *progress) answered(after time.Duration) {
 	}
 }
 
-// review takes in one period, and reports whether the node has stopped applying, and whether it must stop leading.
+// review takes in one period. It reports whether the node has stopped applying or sending, and whether it commits so
+// badly that it must stop leading.
 func (p *progress) review(elapsed time.Duration, own Waits, peers []Peer) (unapplied, uncommitted bool) {
 	applying, committing := p.applying, p.committing
 	p.applying, p.committing = 0, 0

@@ -34,7 +34,7 @@ func (c Cause) String() string {
 	case Disk:
 		return "syncs far more slowly than the other nodes of its cell; check its disk"
 	case Lag:
-		return "applies writes far later than the other nodes of its cell; check its disk, memory and network"
+		return "applies or passes on writes far later than the other nodes of its cell; check its disk, memory and network"
 	case Undialable:
 		return "cannot be dialled at its peer address; check its `peer` setting and the firewall"
 	}

@@ -34,6 +34,7 @@ type unobserved struct{}
 
 func (unobserved) Applied(*Shard, [][]byte) {}
 func (unobserved) Changed(*Shard)           {}
+func (unobserved) BeganProposing(*Shard)    {}
 func (unobserved) Closed(*Shard)            {}
 
 // loneMemoryBytes is so little that a shard makes a checkpoint after every 64 KiB.

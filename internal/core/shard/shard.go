@@ -85,6 +85,8 @@ var (
 type Observer interface {
 	// Applied tells of applied commands, with the entries that they added to the end of the outbox.
 	Applied(s *Shard, appended [][]byte)
+	// BeganProposing tells that Proposing is about to be true.
+	BeganProposing(s *Shard)
 	// Changed tells of a new Status.
 	Changed(s *Shard)
 	// Closed tells that the replica is leaving the node.
@@ -150,8 +152,12 @@ func (s *Shard) Space() replica.Space { return s.Group.Space() }
 // StoredBytes returns what the replica took on the disk about a second ago.
 func (s *Shard) StoredBytes() int64 { return int64(s.Group.StoredBytes()) }
 
-// LedAt returns the latest instant at which this replica is known to have led, or zero.
-func (s *Shard) LedAt() machine.Instant { return s.Group.LedAt() }
+// LedAt returns the latest instant at which this replica is known to have led, and by which the shard had committed
+// nothing that its state lacks. It is zero if there is none.
+func (s *Shard) LedAt() machine.Instant { return s.Group.AppliedAsOf() }
+
+// Proposing reports whether some command has been proposed, and is yet to be applied.
+func (s *Shard) Proposing() bool { return len(s.pending) > 0 }
 
 // VotersMetAt returns an instant since which no other voter is known to have restarted.
 func (s *Shard) VotersMetAt() machine.Instant { return s.Group.VotersMetAt() }
@@ -203,6 +209,9 @@ func (s *Shard) propose(c *shardpb.Command, rest []byte, need replica.Need, done
 		return
 	}
 	s.clock.proposed(c, now)
+	if !s.Proposing() {
+		s.observer.BeganProposing(s)
+	}
 	s.pending[c.Id] = done
 }
 

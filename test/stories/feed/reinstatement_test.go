@@ -59,6 +59,15 @@ func TestTheFeedGoesOnIfTheDeposedRegionDiesAgainAfterItsRejoin(t *testing.T) {
 	k.gets(West, "acme 301")
 }
 
+func TestSafeWritesGoOnIfTheDeposedRegionDiesAgainAfterItsRejoin(t *testing.T) {
+	c, _ := returnToABacklog(t)
+	c.Kill(East)
+	c.Run(15 * time.Second)
+	c.Must(West, Safely(Put("acme", "a", "1", "")))
+	c.Must(West, Creation("shop", West))
+	c.Must(West, Put("shop", "a", "1", ""))
+}
+
 func TestBetweenTwoSitesThatTakesAnotherOrder(t *testing.T) {
 	c := NewCluster(t, TwoSites, WithOneLog)
 	c.Create("acme", East)

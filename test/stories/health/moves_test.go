@@ -143,3 +143,49 @@ func TestAReplicaIsRebuiltOnASickNodeIfThereIsNoOther(t *testing.T) {
 	c.Run(20 * time.Second)
 	Equal(c, "the shards that lack a replica", shortShards(c, dead), 0)
 }
+
+func TestADrainEndsWithoutTheNodeThatIsLeaving(t *testing.T) {
+	c := NewClusterOf(t, 4, WithOneLog)
+	c.Create("acme", East)
+	drained := NodesHolding(c, East, 0)[2]
+	drained.Machine.HangDisk()
+	c.Must(East, Put("acme", "a", "1", ""))
+	c.Run(5 * time.Second)
+	change(c, "drain", drained)
+	c.Run(15 * time.Second)
+	Equal(c, "the shards that lack a replica", shortShards(c, drained), 0)
+	nodes := c.Must(East, &pb.Request{Body: &pb.Request_ListNodes{ListNodes: &pb.ListNodesRequest{}}}).GetListNodes().Items
+	isDrained := func(n *pb.Node) bool { return n.Name == drained.Name && n.State == "drained" }
+	Equal(c, "that it is drained", slices.ContainsFunc(nodes, isDrained), true)
+}
+
+// slowlyReplace has a node's replicas copied to the others of a region of four, and returns those that were ever unready.
+func slowlyReplace(c *Cluster, leaving *Node, how string) (unready []*Node) {
+	c.SlowTopic(East, machine.TopicSnapshot, time.Second)
+	change(c, how, leaving)
+	for end := c.Now() + time.Minute; c.Now() < end && shortShards(c, leaving) > 0; c.Run(20 * time.Millisecond) {
+		for _, n := range Without(c.Nodes[East], []*Node{leaving}) {
+			if !n.Core.Ready() && !slices.Contains(unready, n) {
+				unready = append(unready, n)
+			}
+		}
+	}
+	Equal(c, "the shards that lack a replica", shortShards(c, leaving), 0)
+	return unready
+}
+
+func TestARoutineMoveMakesNoNodeUnready(t *testing.T) {
+	c := NewClusterOf(t, 4, twelveShards)
+	c.Run(5 * time.Second)
+	Equal(c, "the nodes that were unready", len(slowlyReplace(c, c.Nodes[East][3], "drain")), 0)
+}
+
+// Its shards have two replicas meanwhile, so no other node may be stopped.
+func TestANodeThatReplacesADeadOneIsUnready(t *testing.T) {
+	c := NewClusterOf(t, 4, twelveShards)
+	c.Run(5 * time.Second)
+	dead := c.Nodes[East][3]
+	dead.Kill()
+	c.Run(5 * time.Second)
+	Equal(c, "that some node was unready", len(slowlyReplace(c, dead, "remove")) > 0, true)
+}

@@ -26,17 +26,17 @@ var obstacles = map[string]func(c *Cluster, afflicted func(machine.Peer) bool){
 	"a checkpoint hangs": func(c *Cluster, afflicted func(machine.Peer) bool) {
 		for _, n := range c.Nodes[East] {
 			if afflicted(n.Peer) {
-				hangWrites(c, n, ".seg")
+				hangCalls(c, n, errorfs.OpIsWrite)
 			}
 		}
 	},
 }
 
-// hangWrites restarts a leader on a disk whose writes to some files never return, once it leads again.
-func hangWrites(c *Cluster, n *Node, suffix string) {
+// hangCalls restarts a leader. Once it leads again, either the reads or the writes of its store never return.
+func hangCalls(c *Cluster, n *Node, which errorfs.OpReadWrite) {
 	hangs := false
 	n.Fault = func(op errorfs.Op) error {
-		if hangs && op.Kind.ReadOrWrite() == errorfs.OpIsWrite && strings.HasSuffix(op.Path, suffix) {
+		if hangs && op.Kind.ReadOrWrite() == which && strings.HasSuffix(op.Path, ".seg") {
 			n.Machine.HangWork()
 		}
 		return nil
@@ -101,4 +101,79 @@ func TestANetworkThatLosesEveryNodesPacketsLetsLeadershipRest(t *testing.T) {
 	shop(c, 30*time.Second, asAClient(c))
 	Equal(c, "the sum of the terms", c.RaftTerms(), terms)
 	Equal(c, "the sick nodes", named(c, alarm.NodeSick), "")
+}
+
+func TestLagCoversWhatALeaderHasCommittedAndNotApplied(t *testing.T) {
+	for name, rests := range map[string]bool{"a busy shard": false, "one that rests": true} {
+		t.Run(name, func(t *testing.T) {
+			c := NewCluster(t, WithOneLog, func(c *core.Config) { c.ActsLarge = rests })
+			leader, follower, _ := c.WithAFollower()
+			leader.Machine.ComputeTime = time.Hour
+			leader.Core.Submit("test", []*pb.Request{Put("acme", "b", "1", "")}, func(*pb.Response) {})
+			c.Run(100 * time.Millisecond)
+			Equal(c, "the record at a follower", string(c.DoAt(follower, Get("acme", "b", "")).GetGet().GetValue()), "1")
+			c.Run(time.Second)
+			c.Expect(pb.Code_CODE_NOT_FOUND, West, Get("acme", "b", ""))
+			if lag := c.Status(West).Link.LagSeconds; lag < 1 {
+				t.Errorf("West lacks a write that East showed a second ago, and reports a lag of %.2f s", lag)
+			}
+		})
+	}
+}
+
+func TestALeaderThatCannotReadItsBacklogIsReplacedWithinTenSecondsAndNamed(t *testing.T) {
+	c := NewCluster(t, WithOneLog)
+	sick, _, _ := c.WithAFollower()
+	c.Cut()
+	writeLarge(c, sick, time.Second)
+	c.Must(East, Put("acme", "last", "1", ""))
+	c.Checkpoint()
+	hangCalls(c, sick, errorfs.OpIsRead)
+	c.Heal()
+	c.Run(10 * time.Second)
+	Equal(c, "that it leads", leads(sick), false)
+	Equal(c, "the sick node", named(c, alarm.NodeSick), sick.Name)
+	c.Must(West, Get("acme", "last", ""))
+}
+
+func TestARegionThatCanCommitNothingIsTakenOver(t *testing.T) {
+	for name, hung := range map[string]int{"all its disks hang": 3, "its followers' do": 2} {
+		t.Run(name, func(t *testing.T) {
+			c := NewCluster(t, WithOneLog)
+			leader, follower, other := c.WithAFollower()
+			nodes := []*Node{follower, other, leader}[:hung]
+			for _, n := range nodes {
+				n.Machine.HangDisk()
+			}
+			leader.Core.Submit("test", []*pb.Request{Put("acme", "b", "1", "")}, func(*pb.Response) {})
+			c.Run(15 * time.Second)
+			Equal(c, "the owner", c.Tenant(West, "acme").GetOwner(), West)
+			c.Must(West, Put("acme", "a", "2", ""))
+			for _, n := range nodes {
+				n.Machine.FreeDisk()
+			}
+			c.Converge()
+		})
+	}
+}
+
+func TestARegionThatCanCommitNothingStillGrantsALeaseThatTheWitnessCannot(t *testing.T) {
+	c := NewCluster(t, WithOneLog)
+	c.Create("bolt", West)
+	c.Witness.Kill()
+	_, followers := c.LeaderOf(East, "bolt")
+	for _, n := range followers {
+		n.Machine.HangDisk()
+	}
+	c.Run(30 * time.Second)
+	c.Must(West, Put("bolt", "a", "1", ""))
+}
+
+func TestARegionWhoseDisksAreOnlySlowIsNotTakenOver(t *testing.T) {
+	c := NewCluster(t, WithOneLog)
+	_, follower, other := c.WithAFollower()
+	follower.Machine.Slowness = 2 * time.Second
+	other.Machine.Slowness = 2 * time.Second
+	shop(c, 30*time.Second, asAClient(c))
+	Equal(c, "the number of takeovers", len(c.Takeovers(West)), 0)
 }

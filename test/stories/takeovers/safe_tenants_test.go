@@ -167,3 +167,20 @@ func TestATenantThatARivalTakeoverUndoesIsReplayedWhole(t *testing.T) {
 	Equal(c, "the record", c.Document("shop", "a"), "1")
 	c.WantQuota("shop", 1000)
 }
+
+func TestWhatWasSafeInAnOutageStaysSoThroughACutJustAfterIt(t *testing.T) {
+	c := withOneTenant(t)
+	c.Freeze(East)
+	c.AwaitOwner("acme", West)
+	c.Must(West, Creation("shop", West))
+	safe := Safely(Put("acme", "a", "1", "key"))
+	c.Must(West, safe)
+	c.Thaw(East)
+	c.Eventually("East is reinstated", func() bool { return !c.Status(West).Deposed.Valid() })
+	c.Cut()
+	leader, _ := c.LeaderOf(West, "shop")
+	c.RestartNode(West, leader)
+	c.Run(3 * time.Second)
+	c.Must(West, Put("shop", "a", "1", ""))
+	c.Must(West, safe)
+}

@@ -136,3 +136,33 @@ func TestTheLongestStalls(t *testing.T) {
 		})
 	}
 }
+
+func TestAStallOfTheSurvivorDoesNotBeginItsWaitAgain(t *testing.T) {
+	c := withOneTenant(t)
+	c.Isolate(East)
+	c.Run(3 * time.Second)
+	c.Freeze(West)
+	c.Run(1500 * time.Millisecond)
+	c.Thaw(West)
+	c.Run(2 * time.Second)
+	Equal(c, "the owner", c.Tenant(West, "acme").GetOwner(), West)
+}
+
+// stallHalfTheTime stops a machine for 1.5 s in every 3.
+func stallHalfTheTime(c *Cluster, m *sim.Machine) { m.Throttle(1500*time.Millisecond, 3*time.Second) }
+
+func TestAWitnessThatStallsHalfTheTimeStillVotes(t *testing.T) {
+	c := withOneTenant(t)
+	stallHalfTheTime(c, c.Witness)
+	c.Kill(East)
+	c.Run(12 * time.Second)
+	Equal(c, "the owner", c.Tenant(West, "acme").GetOwner(), West)
+}
+
+func TestAWitnessThatStallsHalfTheTimeHasNobodyTakenOverInACut(t *testing.T) {
+	c := withOneTenant(t)
+	stallHalfTheTime(c, c.Witness)
+	c.Cut()
+	c.Run(30 * time.Second)
+	Equal(c, "the number of takeovers", len(c.Takeovers(East))+len(c.Takeovers(West)), 0)
+}

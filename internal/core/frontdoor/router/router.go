@@ -219,11 +219,13 @@ func (r *Router) NewShard(g *replica.Group) replica.StateMachine {
 	return s
 }
 
-// Applied implements shard.Observer, as do Changed and Closed.
+// Applied implements shard.Observer, as do the three methods below.
 func (r *Router) Applied(s *shard.Shard, appended [][]byte) {
 	r.Mirror.Applied(s, appended)
 	r.reader.wake(s)
 }
+
+func (r *Router) BeganProposing(s *shard.Shard) { r.Mirror.BeganProposing(s) }
 
 func (r *Router) Changed(s *shard.Shard) {
 	r.Mirror.Changed(s)

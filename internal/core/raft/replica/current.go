@@ -32,6 +32,8 @@ type currency struct {
 	unapplied []commitProof
 	// linkedUntil is limits.StaleAfter past the last time that the replica was current and had no broken link.
 	linkedUntil machine.Instant
+	// arrivingUntil is a little after a shard was placed on this node while it was ready, or zero. See spare.
+	arrivingUntil machine.Instant
 	// keptUp says that its lag counts against the node. See health.go.
 	keptUp bool
 }
@@ -105,7 +107,25 @@ func (pv *prover) noteReadiness() {
 
 // needed reports whether the group counts on this node, or may.
 func (pv *prover) needed() bool {
-	return !pv.verifier.unplaced() && (pv.placement != nil || !pv.verifier.outsider)
+	return !pv.verifier.unplaced() && (pv.placement != nil || !pv.verifier.outsider) && !pv.spare()
+}
+
+// usualVoters is the fewest of which one can be stopped.
+const usualVoters = 3
+
+// spare reports whether the replica is moving here, while the group still has all the current voters that it should.
+// They cannot say so until the leader has made it a learner, so at first a move to a working node is taken to be that.
+func (pv *prover) spare() bool {
+	if slices.Contains(pv.membership().GetVoters(), pv.host.name) {
+		return false
+	}
+	now, current := pv.host.m.Now(), 0
+	for _, s := range pv.standings {
+		if !s.void() && s.Current && now.Sub(s.after) < limits.StaleAfter {
+			current++
+		}
+	}
+	return current >= max(len(pv.placement), usualVoters) || now < pv.arrivingUntil
 }
 
 // dependable reports whether the replica is current and votes.
@@ -239,6 +259,27 @@ func (pv *prover) watchCommits() {
 		l.waitingSince = 0
 	case l.waitingSince == 0 || pv.log.head.Commit != l.waitingAt:
 		l.waitingSince, l.waitingAt = pv.host.m.Now(), pv.log.head.Commit
+	}
+}
+
+// testDirectory runs once a second. The directory commits little, so nothing would show that it has become unable to.
+// While most of its voters are Hung its leader therefore appends an empty entry, and is Stalled if that is not committed.
+func (h *Host) testDirectory() {
+	g := h.groups[DirectoryGroup]
+	if g == nil || g.lead == nil || !g.status.Leading || g.log.head.Commit < g.log.last().index {
+		return
+	}
+	voters, hung := g.membership().GetVoters(), 0
+	for _, node := range voters {
+		p := h.peers[raftID(node)]
+		if node == h.name && h.Health().Hung || p != nil && (p.stalled || !p.Up()) {
+			hung++
+		}
+	}
+	if 2*hung >= len(voters) {
+		_ = g.node.Propose(nil)
+		g.pipeline.touch()
+		g.wake()
 	}
 }
 

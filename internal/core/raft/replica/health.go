@@ -33,7 +33,8 @@ func (h *Host) Judge() *health.Judge { return &h.judge }
 func (h *Host) watchHealth() {
 	now := h.m.Now()
 	// A pause leaves a backlog, and so do bulk writes that outrun the checkpoints.
-	setBack := now.Sub(h.watchedAt) > time.Second || h.checkpointsBehind()
+	paused := now.Sub(h.watchedAt) > time.Second
+	setBack := paused || h.checkpointsBehind()
 	h.watchedAt = now
 
 	groups := h.rota.Stirred()
@@ -43,6 +44,9 @@ func (h *Host) watchHealth() {
 	// One that rests has no lag, as far as it knows.
 	sample := health.Sample{Syncing: h.since(h.syncer.busySince), HasLag: len(groups) < len(h.sorted)}
 	sample.Owed.Bytes = h.inFlight
+	if h.config.SendingHeldUpFor != nil && !paused {
+		sample.Owed.Sending = h.config.SendingHeldUpFor()
+	}
 	for _, g := range groups {
 		g.addOwed(&sample.Owed)
 		if g.busy() && g.node != nil {

@@ -52,6 +52,8 @@ type Config struct {
 	Handicap func(GroupID) uint32
 	// NeedsSteadyLead, if set, reports whether this is a bad moment for a handover that can wait.
 	NeedsSteadyLead func() bool
+	// SendingHeldUpFor, if set, returns how long this node has kept the other region waiting for one piece of what it owes.
+	SendingHeldUpFor func() time.Duration
 	// ReadsQueue, if set, reports whether clients' reads keep waiting for their turns on this node.
 	ReadsQueue func() bool
 	// RemoteReplicas, if set, returns the nodes of the other region that have a replica of a shard, and can be reached.
@@ -231,7 +233,11 @@ func (h *Host) Place(id GroupID, nodes []string) {
 		if h.closed || !slices.Contains(nodes, h.name) {
 			return
 		}
+		arrives := h.Ready() && !h.HoldsNoShard()
 		g = h.openGroup(storedReplica{log: logOfUnseen(id, h.logs), applied: &replicapb.Applied{}})
+		if arrives {
+			g.prover.arrivingUntil = h.m.Now().Add(time.Second)
+		}
 	}
 	if len(nodes) == 0 || slices.Equal(g.placement, nodes) {
 		return
@@ -377,6 +383,7 @@ func (h *Host) tick() {
 	h.retireSegments()
 	if h.now%second == 0 {
 		h.probeDisk()
+		h.testDirectory()
 		h.saveStale()
 		h.retrySaves()
 		h.tendKeptFiles()

@@ -63,6 +63,16 @@ func ageOfFirst(entries []timedEntry, now machine.Instant) time.Duration {
 	return now.Sub(entries[0].appended)
 }
 
+// AppliedAsOf returns the latest instant at which this replica is known to have led, and by which it had committed
+// nothing that it has yet to apply. It returns zero if LedAt does.
+func (g *Group) AppliedAsOf() machine.Instant {
+	led := g.LedAt()
+	if led == 0 || g.lead.stopwatch.committed == 0 {
+		return led
+	}
+	return min(led, g.lead.stopwatch.entries[0].committed)
+}
+
 // answered forgets the entries of the job.
 func (w *stopwatch) answered() {
 	n := 0

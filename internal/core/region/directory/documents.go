@@ -37,6 +37,9 @@ func (s *Service) Swap(name string, version uint64, value []byte, done func(erro
 	s.propose(&directorypb.Command{Swap: &directorypb.Swap{Name: name, Version: version, Value: value}}, done)
 }
 
+// Stalled reports whether this node leads the directory, and has for some seconds been unable to commit.
+func (s *Service) Stalled() bool { return s.controller != nil && s.state.group.Stalled() }
+
 // Barrier runs done once this node has applied all that was committed before the call, and a quorum
 // has confirmed since that it leads.
 func (s *Service) Barrier(done func(error)) {

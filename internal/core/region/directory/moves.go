@@ -119,7 +119,7 @@ func (st *controller) step(g *group, target []string, repairing bool, busy copyi
 	unready := func(name string) bool {
 		return !st.lost(name) && !(st.up(name) && slices.Contains(s.replica.Voters, name))
 	}
-	if slices.ContainsFunc(staying, unready) || !repairing && !(s.replica.Settled && sameNames(s.replica.Voters, g.Nodes)) {
+	if slices.ContainsFunc(staying, unready) || !repairing && !st.settledFor(g, leaving) {
 		return nil
 	}
 	if len(staying) >= len(target) {
@@ -153,6 +153,17 @@ func (st *controller) step(g *group, target []string, repairing bool, busy copyi
 	}
 	return append(staying, coming)
 }
+
+// settledFor reports whether a group's last change is complete, and its replicas have caught up. Nothing waits for a node
+// that is being drained, since its disk may be the reason for that.
+func (st *controller) settledFor(g *group, leaving []string) bool {
+	seen := st.sighting(g.Id).replica
+	behind := func(name string) bool { return !st.hasReady(name, g.Id) }
+	drains := slices.ContainsFunc(leaving, st.draining) && !slices.ContainsFunc(without(g.Nodes, leaving), behind)
+	return sameNames(seen.Voters, g.Nodes) && (seen.Settled || drains)
+}
+
+func (st *controller) draining(name string) bool { return !eligible(findMember(st.clusterMap(), name)) }
 
 // handsOverFirst reports whether a shard's next leader should lead before the move goes on. That node then sends the
 // remaining replicas, which spares the busy one two thirds of the copying.
@@ -194,8 +205,8 @@ func (st *controller) leaver(g *group, target []string) []string {
 		return nil
 	}
 	surplus := without(g.Nodes, target)
-	draining := func(name string) bool { return !eligible(findMember(st.clusterMap(), name)) }
-	for _, first := range []func(string) bool{st.lost, st.needsReplacing, draining} {
+	drainingAndBehind := func(name string) bool { return st.draining(name) && !st.hasReady(name, g.Id) }
+	for _, first := range []func(string) bool{st.lost, st.needsReplacing, drainingAndBehind, st.draining} {
 		if at := slices.IndexFunc(surplus, first); at >= 0 {
 			return surplus[at : at+1]
 		}

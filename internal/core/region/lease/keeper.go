@@ -26,6 +26,8 @@ type keeper struct {
 
 	// began is when this leadership did. Since awake, no two beats were a Gap apart.
 	began, awake, lastBeat machine.Instant
+	// listensSince is when the other region's silence would have begun, had this leader not slept since.
+	listensSince machine.Instant
 	// remoteHeard and witnessHeard are when the latest ask that each answered was made.
 	remoteHeard, witnessHeard machine.Instant
 	witness                   *leasepb.WitnessAnswer
@@ -74,7 +76,8 @@ func newKeeper(c Config, v *view, now machine.Instant) *keeper {
 	v.share.earned = 0
 	return &keeper{
 		config: c, region: v.share.region, share: &v.share, link: &v.link,
-		began: now, awake: now, lastBeat: now, outstanding: now.Add(Longest.WaitOut()), remoteLength: Longest, vouched: now,
+		began: now, awake: now, lastBeat: now, listensSince: now,
+		outstanding: now.Add(Longest.WaitOut()), remoteLength: Longest, vouched: now,
 		settling: settling{settingsChanged: now},
 	}
 }
@@ -124,6 +127,7 @@ func (k *keeper) isSurvivor() bool { return k.leaseRecord.GetFailoverTerm().IsSu
 func (k *keeper) beat(asked, now machine.Instant) *leasepb.Ask {
 	if now.Sub(k.lastBeat) >= k.config.Length.Gap() {
 		k.awake = now // silence that fell while this process slept says nothing about the others
+		k.listensSince = min(max(k.listensSince, k.remoteHeard).Add(now.Sub(k.lastBeat)), now)
 	}
 	k.lastBeat = now
 	if k.hasLapsed(now) {

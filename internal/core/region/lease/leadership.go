@@ -93,7 +93,7 @@ func (l *leadership) refresh() {
 
 // afterBarrier runs f once a quorum read has shown that the keeper's lease record is the latest.
 func (l *leadership) afterBarrier(f func()) {
-	if l.reading >= barriers {
+	if l.reading >= barriers || l.makesWay() {
 		return
 	}
 	l.reading++
@@ -105,6 +105,15 @@ func (l *leadership) afterBarrier(f func()) {
 			l.advance()
 		}
 	})
+}
+
+// makesWay reports whether the leader should neither ask nor answer, so that its region is taken over as a dead one is.
+// A quorum read needs no disk, so a region that can commit nothing would otherwise keep its lease for ever. That is of
+// use only if a takeover can follow, and without the witness it would cost the other region its lease too.
+func (l *leadership) makesWay() bool {
+	k := l.keeper
+	return l.s.directory.Stalled() && k.link.witnessAnswers(l.s.m.Now()) && !k.isSurvivor() &&
+		!k.leaseRecord.GetSettings().GetManualFailover()
 }
 
 // beat asks for the lease. Even asking needs a quorum read: a leader that has been replaced could

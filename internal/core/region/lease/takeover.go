@@ -37,7 +37,9 @@ func (k *keeper) voteRequest(now machine.Instant) leasepb.VoteRequest {
 		return leasepb.VoteRequest_VOTE_REQUEST_ORDERED
 	case k.leaseRecord.GetSettings().GetManualFailover():
 		return leasepb.VoteRequest_VOTE_REQUEST_NONE
-	case k.remoteLength.Lost(now.Sub(max(k.awake, k.remoteHeard)), now.Sub(k.link.probed)):
+	case now.Sub(k.awake) < k.config.Length.Woken():
+		return leasepb.VoteRequest_VOTE_REQUEST_NONE
+	case k.remoteLength.Lost(now.Sub(max(k.listensSince, k.remoteHeard)), now.Sub(k.link.probed)):
 		return leasepb.VoteRequest_VOTE_REQUEST_SILENT
 	default:
 		return leasepb.VoteRequest_VOTE_REQUEST_NONE

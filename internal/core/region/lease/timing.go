@@ -53,6 +53,7 @@ func (l Length) relations() []relation {
 		{"a grantor outwaits the holder, though their clocks drift 1% each way", l.lasts() * 100 / 99, l.WaitOut() * 100 / 101},
 		{"a region that is taken over unasked has stopped writing", l.WaitOut(), l.Silence()},
 		{"a region that was heard all along waits no more for its vote", l.Steady() + l.Gap(), l.Silence()},
+		{"a judge that is awake for half of the time can decide", l.Woken(), l.Gap()},
 		{"an answer is not overdue before it can arrive", l.beat() + roundTrip, l.overdue()},
 		{"other peers are tried before contact counts as lost", l.overdue() + l.beat() + roundTrip, l.Gap()},
 		{"a region at any length is heard while one is steady", Longest.overdue() + Longest.beat() + roundTrip, l.Steady()},
@@ -97,9 +98,13 @@ func (l Length) Lost(directorySilent, nodesSilent time.Duration) bool {
 	return min(directorySilent, nodesSilent) >= l.Silence() || directorySilent >= Longest.Silence()
 }
 
-// Steady is how long the witness must have heard the region that asks for its vote, without a break, before it agrees unasked.
-// Otherwise it may itself have been away, and the suspect region has yet to be heard again.
+// Steady is how long the witness must have heard the region that asks for its vote, before it agrees unasked. Breaks do
+// not count, since it may itself have been away.
 func (l Length) Steady() time.Duration { return l.Silence() / 2 }
+
+// Woken is how long after such a break, or a sleep of its own, either judge of a silence waits for the suspect region to
+// be heard again. What it had heard before the break still counts, or a judge that often stalls would never decide.
+func (l Length) Woken() time.Duration { return 3*l.beat() + limits.RoundTrip }
 
 // Gap is how long without a message counts as a break in contact.
 func (l Length) Gap() time.Duration { return l.Silence() / 3 }

@@ -35,8 +35,8 @@ type side struct {
 	// read. It fences the other region as a vote does. See lease/takeover_unconfirmed.go.
 	ordered machine.Instant
 
-	// heard is when the region last showed that it both speaks and hears, as it has done without a
-	// Gap from since. asked is when it last asked for a lease.
+	// heard is when the region last showed that it both speaks and hears, as it would have done from
+	// since if its Gaps were left out. asked is when it last asked for a lease.
 	heard, since, asked machine.Instant
 	// pinged is when any of its nodes last said that it runs, as the directory's always do, and others while their
 	// lease is not being renewed.
@@ -235,7 +235,9 @@ func (l *boot) answer(now machine.Instant, r pb.Region, ask *leasepb.Ask) *lease
 	s.length = lease.Announced(ask.GetLength())
 	if !ask.GetDeaf() {
 		if now.Sub(s.heard) >= s.length.Gap() {
-			s.since = now
+			// The time for which it was heard while the other region was not still counts.
+			heardAlone := min(s.heard.Sub(max(s.since, other.heard)), other.length.Steady()-other.length.Woken())
+			s.since = now.Add(-max(heardAlone, 0))
 		}
 		s.heard = now
 	}

@@ -26,10 +26,18 @@ func (s *stream) outageDelivered() bool {
 	a, end := s.shard.ShardState(), s.outageEnd
 	switch ownership.Term(a.Term).Survivor() {
 	case a.Region:
-		return end != nil && s.delivered >= end.own
+		return end != nil && s.delivered >= end.own && !s.mustNoteOutageDelivered()
 	case a.Region.Other():
 		return end != nil && a.Inbox.End >= min(end.peers, s.peerShardEnd)
 	default:
 		return true
 	}
+}
+
+// mustNoteOutageDelivered reports whether only this leader knows that the deposed region has those writes. From the
+// reinstatement on they are safe only if the log says so, and a cut may keep any leader from learning it again.
+func (s *stream) mustNoteOutageDelivered() bool {
+	end := s.outageEnd
+	return end != nil && s.delivered >= end.own && s.shard.KnownDelivered() < end.own &&
+		s.mirror.lease.Standing().Deposed == s.mirror.region.Other()
 }

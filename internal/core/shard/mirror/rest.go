@@ -93,6 +93,10 @@ func (mr *Mirror) LedOrRestless() (replicas []*shard.Shard, abridged bool) {
 	return replicas, len(replicas) < len(mr.replicas)
 }
 
+// BeganProposing ends a shard's rest. Its listing would go on saying that nothing has been written, though the followers
+// may show a write that the leader has yet to apply.
+func (mr *Mirror) BeganProposing(sh *shard.Shard) { mr.replicas[sh.ID].stir() }
+
 // stir has the replica looked at in the next heartbeat.
 func (k *lagProbes) stir() {
 	k.seat.Stir()
@@ -176,7 +180,7 @@ func (s *stream) atEase() bool {
 		s.shard.State().BuiltFrom != nil || s.shard.SettlingDue() ||
 		s.sweep.busy() || s.surveyDue() || !s.lossesShared() || !s.recoveryShared()
 	alarms := s.starved() || s.shard.State().MayHaveStandIns || s.shard.RefusesKeys() || a.NeedsEpochBump || a.OutOfEpochs()
-	return linked && sent && taken && !works && !alarms
+	return linked && sent && taken && !works && !alarms && !s.shard.Proposing()
 }
 
 // tellResting adds the peer's resting streams to a heartbeat.

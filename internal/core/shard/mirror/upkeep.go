@@ -169,6 +169,9 @@ func (s *stream) routine(standing lease.Standing) {
 		s.propose(&shardpb.Command{Body: &shardpb.Command_DisksCurrentAt{DisksCurrentAt: a.Recovery.Serial}})
 	case s.leftOut() && s.settled() && s.peerLedAt.Sub(s.leftOutSince) >= lease.Longest.WaitOut():
 		s.propose(&shardpb.Command{Body: &shardpb.Command_ForgottenTerm{ForgottenTerm: standing.Term}})
+	case s.mustNoteOutageDelivered():
+		s.shard.Delivered(s.delivered)
+		s.propose(&shardpb.Command{Body: &shardpb.Command_NoteDelivery{NoteDelivery: &shardpb.Step{}}})
 	case a.Readable() && (s.tickDue() || s.outboxLost()):
 		s.tick()
 	case s.shard.HandoversPending():
