@@ -107,7 +107,7 @@ func Start(m machine.Machine, c Config) (*Core, error) {
 	})
 	l := lease.New(m, d, lease.Config{
 		Length: c.Lease, Witness: c.Witness, ManualFailover: c.ManualFailover, NameIsNew: c.NameIsNew,
-		DisksNeverRestored: c.VouchAfter > 0, AllWereDown: c.AllWereDown,
+		DisksNeverRestored: c.VouchAfter > 0, AllWereDown: c.AllWereDown, ActsLarge: c.ActsLarge,
 	})
 	var host *replica.Host
 	control := admission.New(m, func() admission.Conditions {

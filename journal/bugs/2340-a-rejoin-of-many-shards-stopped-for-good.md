@@ -11,6 +11,6 @@ its shards fell silent, and the lease waited for those shards. No story or seed 
 
 **Cost.** None.
 
-**Test.** `TestARejoinOfManyShardsOutlastsTheirGrants`, with 72 shards.
+**Test.** `TestARejoinOfManyShardsOutlastsTheirGrants`, with 72 shards. Seeds with `ActsLarge` now take this path too. [Other such sizes](../details/thresholds.md) have a story.
 
 **Found by** a model, testing on real processes.

@@ -51,6 +51,9 @@ var progressMutants = []mutant{
 	oneEdit("progress: have a witness that stalls count the silence again",
 		"region/witness/boot.go", "-max(heardAlone, 0)", "0 * heardAlone",
 		catcher{"test/stories/takeovers", "TestAWitnessThatStallsHalfTheTimeStillVotes"}),
+	oneEdit("progress: never try whether large packets reach a leader",
+		"raft/replica/rollcall.go", "= rollPaddingBytes, h.now", "= 0, h.now",
+		healthStory("TestALeaderThatLargePacketsDoNotReachIsReplacedWithinTenSecondsAndNamed")),
 }
 
 func init() { mutants = append(mutants, progressMutants...) }

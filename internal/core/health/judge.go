@@ -178,8 +178,8 @@ func (j *Judge) NotDialled(knocks uint32) {
 // Verdict returns the node's health.
 func (j *Judge) Verdict() Verdict {
 	v := j.sickness.verdict()
-	if j.progress.distrusted() && !v.Lasting && !allSlow(j.peers) {
-		v = Verdict{Sick: true, Lasting: true, Cause: Network, SickFor: j.progress.distrustedFor}
+	if j.progress.distrusted() && v.Cause != Undialable && !allSlow(j.peers) {
+		v = Verdict{Sick: true, Lasting: true, Cause: Network, SickFor: max(v.SickFor, j.progress.distrustedFor)}
 	}
 	v.Hung = j.hang.left > 0
 	v.Slow = v.Sick || j.progress.distrusted() || j.slowness.slow() || j.crowding.crowded()

@@ -92,6 +92,29 @@ func TestALeaderThatMakesNoProgressIsReplacedWithinTenSecondsAndNamed(t *testing
 	}
 }
 
+func TestALeaderThatLargePacketsDoNotReachIsReplacedWithinTenSecondsAndNamed(t *testing.T) {
+	c := NewCluster(t, WithOneLog)
+	sick, follower, _ := c.WithAFollower()
+	// A connection carries nothing behind such a packet, until it is replaced a second later.
+	type connection struct {
+		from machine.Peer
+		lane machine.Lane
+	}
+	stuckUntil, lost := map[connection]time.Duration{}, false
+	c.Sent = func(from machine.Sender, to machine.Peer, topic machine.Topic, body []byte) {
+		on := connection{from.Peer, topic.Lane()}
+		if to == sick.Peer && len(body) > 1500 && c.Now() >= stuckUntil[on] {
+			stuckUntil[on] = c.Now() + time.Second
+		}
+		lost = to == sick.Peer && c.Now() < stuckUntil[on]
+	}
+	c.Blocked = func(_, _ machine.Peer) bool { return lost }
+	c.Run(10 * time.Second)
+	Equal(c, "that it leads", leads(sick), false)
+	Equal(c, "the sick node", named(c, alarm.NodeSick), sick.Name)
+	Equal(c, "the error", c.DoAt(follower, Put("acme", "large", Noise(1, 16<<10), "")).GetError(), nil)
+}
+
 func TestANetworkThatLosesEveryNodesPacketsLetsLeadershipRest(t *testing.T) {
 	c := NewCluster(t, WithOneLog)
 	c.WithAFollower()

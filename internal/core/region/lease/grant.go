@@ -136,7 +136,8 @@ func (s *Service) AskForGrants() {
 // another node would, unless they may now do more.
 func (l *leadership) renewOwnGrants() {
 	s := l.s
-	if len(s.claimed) > rota.Few && s.m.Now().Sub(l.grantedOwnAt) < s.config.Length.shareEvery(s.directory.Near()) {
+	many := len(s.claimed) > rota.Few || s.config.ActsLarge && len(s.claimed) > 0
+	if many && s.m.Now().Sub(l.grantedOwnAt) < s.config.Length.shareEvery(s.directory.Near()) {
 		had, has := s.lastGrant(s.claimed[0]).Allowance, l.grantor.allowance()
 		if had.GetTerm() == has.Term && had.GetEpochBumps() == has.EpochBumps && !s.lacksGrants() {
 			return

@@ -48,6 +48,8 @@ type Config struct {
 	AllWereDown bool
 	// DisksNeverRestored is the standing word of vouch-after.
 	DisksNeverRestored bool
+	// ActsLarge is the replicas' setting of that name.
+	ActsLarge bool
 }
 
 // witnessRestartTime is ample for a witness to be started again, and for both regions to register its new boot.
