@@ -8,6 +8,7 @@
 
 **Cost.** Builds that run together end together, and so later on average.
 
-**Tests.** `TestEveryShardsBuildGetsTurns`, `TestASmallBuildWaitsForNoLargeOneOfItsShard`.
+**Tests.** `TestShardsThatKeepAskingGetEqualTurns`, `TestASmallBuildWaitsForNoLargeOneOfItsShard`. A story of 40 shards passed without the fix, since simulated steps
+take no time and all fit in one window. So only the run on real processes shows the takeover itself.
 
 **Found by** a model, testing on real processes.

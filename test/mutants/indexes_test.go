@@ -20,7 +20,7 @@ var indexMutants = []mutant{
 		"shard/apply/indexes.go", "holders[string(row.Key)] = row.Value", "",
 		indexStory("TestAUniqueIndexJudgesACommitByItsOutcome")),
 	oneEdit("indexes: keep no rows for writes behind a build",
-		"shard/apply/indexes.go", "(built || record < *x.BuildFrom)", "x.BuildFrom == nil",
+		"shard/apply/indexes.go", "(built || record < *x.BuildFrom)", "built",
 		indexStory("TestWritesGoOnOnBothSidesOfABuild")),
 	oneEdit("indexes: answer from an index that is being built",
 		"shard/reads/indexes.go", "case x.BuildFrom != nil:", "case false:",

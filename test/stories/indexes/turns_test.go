@@ -33,33 +33,6 @@ func TestASmallBuildWaitsForNoLargeOneOfItsShard(t *testing.T) {
 	Equal(c, "the state of the large one", stateOf(c, "acme"), pb.IndexBuilding)
 }
 
-func TestEveryShardsBuildGetsTurns(t *testing.T) {
-	const shards = 12
-	c := NewCluster(t, func(c *core.Config) { c.Shards, c.UndoStepEntries = shards, 1 })
-	var tenants [shards]string
-	for i := range 200 {
-		tenants[pb.ShardOf(fmt.Sprint("t", i), shards)] = fmt.Sprint("t", i)
-	}
-	large, small := tenants[:shards-1], tenants[shards-1]
-	for _, tenant := range tenants {
-		c.Create(tenant, East)
-	}
-	for _, tenant := range large {
-		fill(c, tenant, 6)
-	}
-	fill(c, small, 1)
-	c.Converge()
-	for _, tenant := range tenants {
-		c.Submit(East, of(tenant, seats("x")))
-	}
-	for end := c.Now() + time.Minute; stateOf(c, small) != pb.IndexReady && c.Now() < end; {
-		c.Run(10 * time.Millisecond)
-	}
-	for _, tenant := range large {
-		Equal(c, "the state of a large one", stateOf(c, tenant), pb.IndexBuilding)
-	}
-}
-
 func TestABuildDoesNotOutrunTheLink(t *testing.T) {
 	c := shop(t, func(c *core.Config) { c.UndoStepEntries = 64 })
 	fill(c, "acme", 100)

@@ -75,21 +75,31 @@ func (mr *Mirror) takeStep() {
 }
 
 func (mr *Mirror) nextToStep() (next *stream) {
-	goesBefore := func(s *stream) bool {
-		if s.shard.ToUndo() == next.shard.ToUndo() {
-			return s.nextStepNumber < next.nextStepNumber
-		}
-		if mr.steppingLeast {
-			return s.shard.ToUndo() > next.shard.ToUndo()
-		}
-		return s.shard.ToUndo() < next.shard.ToUndo()
-	}
+	var first waitingStep
 	for _, s := range mr.streams {
-		if s.nextStep != nil && (next == nil || goesBefore(s)) {
-			next = s
+		if s.nextStep == nil {
+			continue
+		}
+		step := waitingStep{toUndo: s.shard.ToUndo(), number: s.nextStepNumber}
+		if next == nil || step.goesBefore(first, mr.steppingLeast) {
+			next, first = s, step
 		}
 	}
 	return next
+}
+
+// waitingStep is what decides a step's place in the line: what its shard has left to undo, and when it was asked for.
+type waitingStep struct{ toUndo, number uint64 }
+
+func (w waitingStep) goesBefore(other waitingStep, mostFirst bool) bool {
+	switch {
+	case w.toUndo == other.toUndo:
+		return w.number < other.number
+	case mostFirst:
+		return w.toUndo > other.toUndo
+	default:
+		return w.toUndo < other.toUndo
+	}
 }
 
 // stepIndexes builds and clears them. While there is no room to build, it only clears, at the pace of a client's
