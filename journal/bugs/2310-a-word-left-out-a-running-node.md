@@ -6,7 +6,7 @@
 
 **Fix.** Neither that word nor `vouch-after` covers a voter from which any heartbeat has come in the last second. Proof still does, so one hung disk alone stops nothing. The status lists `node_needed`, and says to mend the node or stop it. `recover` also asks each node, and gives no such word if one answers that its neighbours cannot hear. The simulator's `hasStalledDisk` is gone, and the seed is kept.
 
-**Cost.** The region waits until the disk answers or the node is stopped.
+**Cost.** The region waits until the disk answers or the node is stopped. A node that is *started* on a hung disk says nothing at all, and cannot be told from a dead one. A word that leaves it out is false, and `recover` asks about that.
 
 **Test.** `TestNoWordLeavesOutANodeThatRuns`, `TestRecoverGoesOnOnceAStuckNodeIsStopped`, `TestNoWordIsGivenForANodeThatOnlyItsNeighboursCannotHear`.
 

@@ -35,7 +35,7 @@ var sentences = map[Fact]string{
 	WitnessStopped:    "the witness is dead, not merely frozen or cut off, or was restarted after that region went down",
 	NotTakenOver:      "REGION has not been taken over",
 	DisksCurrent:      "REGION's nodes run on their latest disks, and not on older copies",
-	NothingElseLeft:   "what REGION's running nodes have is all that is left of it: no later disk will come back",
+	NothingElseLeft:   "what REGION's running nodes have is all that is left of it: no later disk will come back, and no silent node is only stuck on its disk",
 	FormerMachinesOff: "every machine that REGION has left is powered off; a stopped process or a deleted pod is not enough",
 	DamageLasts:       "there are no sounder disks for REGION's damaged shards",
 	RevocationsKnown:  "every secret that was ever revoked or rotated is so in REGION's `homeport credential list`",

@@ -15,6 +15,7 @@ from typing import Any
 import pytest
 
 from homeport import AsyncClient, Client, ClosedError, UnavailableError, _process
+from homeport._connection import Connection, Origin
 from homeport.testing import LocalCluster
 
 pytestmark = pytest.mark.filterwarnings("ignore:.*fork.*:DeprecationWarning")
@@ -122,6 +123,35 @@ def test_a_slow_lookup_is_no_silence(cluster: LocalCluster, tenant: str, monkeyp
 
     asyncio.run(main())
     assert lookups == ["localhost"]
+
+
+def test_a_name_that_is_never_found_is_left(
+    cluster: LocalCluster, tenant: str, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    look_up, over = socket.getaddrinfo, threading.Event()
+
+    def hanging(host: str, port: int, **options: int) -> Any:
+        if host == "east.test" and "flags" not in options:
+            over.wait()
+            raise socket.gaierror(socket.EAI_AGAIN, "no nameserver answers")
+        return look_up(host, port, **options)
+
+    monkeypatch.setattr(socket, "getaddrinfo", hanging)
+    file = json.loads(cluster.file.read_text())
+    urls = ["https://east.test:1", file["regions"]["east"][0]["http"]]
+    try:
+        with Client(east=urls, token=file["token"], ca=file["ca"]) as db:
+            assert db.tenant(tenant)["tenant"] == tenant
+    finally:
+        over.set()
+
+
+def test_a_send_that_takes_no_bytes_is_no_progress() -> None:
+    connection = Connection(Origin.of("http://east.test"), socket.AF_INET)
+    connection.begin("GET", "/healthz", {}, None)
+    connection.close()
+    vars(connection)["_sock"] = SimpleNamespace(send=lambda _: 0)  # as gevent's TLS does when it is full
+    assert not connection.push()
 
 
 def test_a_loop_that_watches_no_sockets_will_do(cluster: LocalCluster, tenant: str) -> None:

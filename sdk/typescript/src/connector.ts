@@ -1,11 +1,12 @@
-// Opens connections. The time of a name's lookup is not counted against the node.
+// Opens connections. A name's lookup has a patience of its own.
 
 import type { LookupAddress } from "node:dns";
 import { lookup } from "node:dns/promises";
 import { isIP, type LookupFunction } from "node:net";
-import { buildConnector } from "undici";
+import { buildConnector, errors } from "undici";
 
 const connectPatienceMs = 2000;
+const lookupPatienceMs = 6000; // A resolver asks its second nameserver after 5 s.
 const lookupLifeMs = 30_000;
 
 /** Returns the connector for one node. Its new connections share one lookup, which goes on if their calls give up. */
@@ -40,6 +41,16 @@ export function connector(ca: Buffer | undefined): buildConnector.connector {
       if (error && Number.isFinite(staleAt)) staleAt = 0; // The node may come back at another address.
       done(...outcome);
     };
-    lookedUp.then(() => connect(options, opened)).catch((error) => done(error, null));
+    inTime(lookedUp)
+      .then(() => connect(options, opened))
+      .catch((error) => done(error, null));
   };
+}
+
+function inTime(lookedUp: Promise<void>): Promise<void> {
+  return new Promise((resolve, reject) => {
+    const late = () => reject(new errors.ConnectTimeoutError("its name was not looked up in time"));
+    const timer = setTimeout(late, lookupPatienceMs).unref();
+    lookedUp.then(resolve, reject).finally(() => clearTimeout(timer));
+  });
 }

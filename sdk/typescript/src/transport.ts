@@ -195,7 +195,7 @@ class Exchange implements Dispatcher.DispatchHandler {
 
   /**
    * Whether a quiet request is still on its way. A large body may be leaving buffers, such as the kernel's, for a node
-   * that is alive. The connector has a limit of its own, which leaves out the lookup.
+   * that is alive. The connector has limits of its own.
    */
   async #mayGoOn(): Promise<boolean> {
     const { origin, body, deadline, signal, sent } = this.send;

@@ -73,3 +73,13 @@ test("a slow lookup is no silence", async (t) => {
   await Promise.all(Array.from({ length: 10 }, () => db.get("acme", "k")));
   assert.equal(lookup.mock.callCount(), 1);
 });
+
+test("a name that is never found is left", async (t) => {
+  t.mock.method(dns, "lookup", () => new Promise(() => {}));
+  syncBuiltinESMExports();
+  const { server } = await standIn(t, answerOne);
+  const { port } = server.address() as AddressInfo;
+  const db = new Client({ east: ["http://east.test:1"], west: [`http://127.0.0.1:${port}`], token: "t", cluster: "c" });
+  t.after(() => db.close());
+  assert.equal((await db.get("acme", "k"))?.value, 1);
+});

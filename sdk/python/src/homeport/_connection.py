@@ -111,7 +111,7 @@ class Connection:
             self._http.send_failed()
             sent = len(self._unsent)
         self._unsent = self._unsent[sent:]
-        return True
+        return sent > 0  # A full socket of gevent's TLS takes nothing, and does not raise.
 
     def pull(self) -> bool:
         """Receive what has come, and return whether anything had. A hang-up counts."""

@@ -5,7 +5,7 @@ Invariants:
 - A connection belongs to one request at a time, in the process that opened it. It is used again only after a whole
   answer, so no answer can reach another call.
 - Nothing waits beyond the request's deadline.
-- A node is silent once no byte has moved for the request's patience. The time of a name's lookup is not counted.
+- A node is silent once no byte has moved for the request's patience. A name's lookup has a patience of its own.
 """
 
 import functools
@@ -29,6 +29,7 @@ from .errors import ClosedError
 
 # All times are in seconds.
 _CONNECT_PATIENCE = 2.0
+_LOOKUP_PATIENCE = 6.0  # A resolver asks its second nameserver after 5 s.
 _HEALTH_PATIENCE = 1.0
 _LONGEST_IDLE = 60.0
 _LOOKUP_LIFE = 30.0
@@ -167,7 +168,7 @@ class Transport:
 
     def _connect(self, pool: _Pool, origin: Origin, deadline: float) -> Plan[Connection]:
         lookup = pool.look_up(origin)
-        if not (yield from completed(lookup, deadline)):
+        if not (yield from completed(lookup, min(time.monotonic() + _LOOKUP_PATIENCE, deadline))):
             raise TimeoutError("its name was not looked up in time")
         try:
             *earlier, last = lookup.result()
