@@ -844,6 +844,8 @@ what that cost, which test shows it and who found it.
 - [2309. A record's deletion was redirected to its tenant](bugs/2309-a-records-deletion-was-redirected-to-its-tenant.md)
 - [2310. A word left out a running node](bugs/2310-a-word-left-out-a-running-node.md)
 - [2311. A tenant's token could end its numbers](bugs/2311-a-tenants-token-could-end-its-numbers.md)
+- [2312. A deleted tenant's token read its successor's settings](bugs/2312-a-deleted-tenants-token-read-its-successors-settings.md)
+- [2313. Lag hid what a stuck leader had committed](bugs/2313-lag-hid-what-a-stuck-leader-had-committed.md)
 - [2314. A takeover misled a snapshot's reader, and a feed that began in a cut](bugs/2314-a-takeover-misled-snapshots-and-from-now.md)
 - [2315. An item said `quota` wrongly, another named nobody, and numbers skipped after moves](bugs/2315-three-small-wrong-answers.md)
 - [2316. Going back to 0.3.0 condemned a replica, and broke a gateway's list](bugs/2316-going-back-to-the-third-release.md)
@@ -869,13 +871,20 @@ what that cost, which test shows it and who found it.
 - [2340. A rejoin of many shards stopped for good](bugs/2340-a-rejoin-of-many-shards-stopped-for-good.md)
 - [2341. One sick leader stopped its shards](bugs/2341-one-sick-leader-stopped-its-shards.md)
 - [2342. One damaged byte at the witness fenced both regions](bugs/2342-one-damaged-byte-at-the-witness-fenced-both-regions.md)
+- [2343. Failing disks held up a drain and a takeover](bugs/2343-failing-disks-held-up-a-drain-and-a-takeover.md)
+- [2344. A cut after a rejoin refused new tenants](bugs/2344-a-cut-after-a-rejoin-refused-new-tenants.md)
 - [2345. Compressed calls escaped the memory budget](bugs/2345-compressed-calls-escaped-the-memory-budget.md)
 - [2346. Repeated names stalled an indexed shard](bugs/2346-repeated-names-stalled-an-indexed-shard.md)
 - [2347. An index's build took the disks' last room](bugs/2347-a-build-took-the-last-room.md)
 - [2348. Listings of the ledger passed the memory budget](bugs/2348-listings-of-the-ledger-passed-the-budget.md)
+- [2349. Idle consumers wedge a partition of the feed](bugs/2349-idle-consumers-wedge-a-partition.md)
 - [2350. `verify` gave up on a busy cluster](bugs/2350-verify-gave-up-on-a-busy-cluster.md)
+- [2351. The archive's first copy fell behind the peak](bugs/2351-the-first-copy-fell-behind.md)
+- [2353. A routine move made a node unready](bugs/2353-a-routine-move-made-a-node-unready.md)
 - [2354. A successor was excused for ever](bugs/2354-a-successor-was-excused-for-ever.md)
+- [2355. A stall began the wait for a takeover again](bugs/2355-a-stall-began-the-wait-for-a-takeover-again.md)
 - [2356. A creation with two indexes was refused over gRPC](bugs/2356-a-creation-with-two-indexes-was-refused-over-grpc.md)
+- [2357. A large page never crosses a narrow link](bugs/2357-a-large-page-never-crosses-a-narrow-link.md)
 - [2358. One caller's request ended another's](bugs/2358-one-callers-request-ended-anothers.md)
 - [2359. A flood had a gateway refuse its neighbour](bugs/2359-a-flood-had-a-gateway-refuse-its-neighbour.md)
 - [2401. A takeover waited for other shards' index builds](bugs/2401-a-takeover-waited-for-index-builds.md)
@@ -895,13 +904,21 @@ what that cost, which test shows it and who found it.
 - [2415. A list with writes never ended on a narrow line](bugs/2415-a-list-with-writes-never-ended-on-a-narrow-line.md)
 - [2416. The directory's leader hid a cell from every node](bugs/2416-the-directorys-leader-hid-a-cell-from-all.md)
 - [2417. A node that cannot hear another cell's leader refuses that cell's requests](bugs/2417-a-node-that-cannot-hear-another-cells-leader.md)
+- [2418. A token did not cover an index's definition](bugs/2418-a-token-did-not-cover-an-indexs-definition.md)
 - [2419. A history went back after a change of quota](bugs/2419-history-went-back-after-a-change-of-quota.md)
 - [2420. An abandoned log left a gap in a current archive](bugs/2420-an-abandoned-log-left-a-gap-in-a-current-archive.md)
+- [2421. Python's new transport spun under gevent](bugs/2421-python-spun-under-gevent.md)
+- [2422. The clients waited for a dead region's names](bugs/2422-clients-waited-for-a-dead-regions-names.md)
+- [2450. A definition that only lost disks had does not return with them](bugs/2450-a-lost-definition-does-not-return.md)
+- [2451. Until an upgrade is finished, indexes have the faults of 0.4.0](bugs/2451-indexes-before-the-upgrade-is-finished.md)
+- [2452. Expiry goes on after a restart on old disks](bugs/2452-expiry-after-a-restart-on-old-disks.md)
 - [2460. A later branch reopened an order whose goods were restocked](bugs/2460-a-later-branch-reopened-an-order.md)
 - [2461. A verdict of `quota` hid a stranded replay's conflict](bugs/2461-a-quota-hid-a-conflict.md)
+- [2480. Damaged last files passed for the archive's end](bugs/2480-damaged-last-files-passed-for-the-end.md)
 - [2490. A frozen client could make a write twice](bugs/2490-a-frozen-client-could-make-a-write-twice.md)
 - [2491. Each unconfirmed read waited for a silent region](bugs/2491-each-unconfirmed-read-waited-for-a-silent-region.md)
 - [2492. A session outgrew its cookie](bugs/2492-a-session-outgrew-its-cookie.md)
+- [2500. A new node resets tenants that have not changed](bugs/2500-a-new-node-resets-unchanged-tenants.md)
 
 ## Old words and new
 
