@@ -29,7 +29,7 @@ func main() {
 	context.AfterFunc(ctx, stop)
 
 	if err := cli.Root().ExecuteContext(ctx); err != nil {
-		fmt.Fprintln(os.Stderr, "homeport:", err)
+		fmt.Fprintln(os.Stderr, "homeport:", cli.Describe(err))
 		if advice := cli.Advise(err); advice != "" {
 			fmt.Fprintln(os.Stderr, advice)
 		}

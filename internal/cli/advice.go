@@ -1,6 +1,8 @@
 package cli
 
 import (
+	"errors"
+
 	"tidewell.dev/homeport/client"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
@@ -21,6 +23,14 @@ var advice = map[pb.Code]string{
 }
 
 const seeStatus = "`homeport status` shows what is wrong."
+
+// Describe returns an error's words, with the keys that a refusal names spelt as the commands take them.
+func Describe(err error) string {
+	if refusal := (*pb.Error)(nil); errors.As(err, &refusal) {
+		return pb.WithPrintableKeys(err.Error())
+	}
+	return err.Error()
+}
 
 // Advise returns what to do after an error, if there is more to say than the error does.
 func Advise(err error) string {

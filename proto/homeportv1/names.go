@@ -1,10 +1,5 @@
 package homeportv1
 
-import (
-	"strconv"
-	"strings"
-)
-
 // PlainName reports whether a text has only the characters A-Za-z0-9._:- which need no escaping anywhere. A tenant's
 // name must be plain. A record's key need not be, from feature level 4 on.
 func PlainName(text string) bool {
@@ -22,13 +17,3 @@ var plain = func() (allowed [256]bool) {
 	}
 	return allowed
 }()
-
-// PrintableKey returns a key for a line of text. It quotes one that has a space, or a character that is invisible or
-// would turn the line around.
-func PrintableKey(key string) string {
-	misleads := func(c rune) bool { return c == ' ' || c == '"' || !strconv.IsPrint(c) }
-	if strings.ContainsFunc(key, misleads) {
-		return strconv.Quote(key)
-	}
-	return key
-}

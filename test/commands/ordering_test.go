@@ -46,7 +46,7 @@ not JSON
 		fmt.Fprintf(&lines, `{"tenant":"shop","key":"注%c","value":"%s"}`+"\n", '一'+i, strings.Repeat("x", 2000))
 	}
 	homeport(t, c, "import", file("all", good+lines.String()))
-	if listed := homeport(t, c, "list", "shop", "--end", "注", "--latest", "--snapshot"); !bytes.Contains(listed, []byte(`"say \"hi\" \\ \u202e🍋"`)) {
+	if listed := homeport(t, c, "list", "shop", "--end", "注", "--latest", "--snapshot"); !bytes.Contains(listed, []byte(`$'say "hi" \\ \xe2\x80\xae🍋'`)) {
 		t.Errorf("the list is %s", listed)
 	}
 	next := func(tenant string) int {

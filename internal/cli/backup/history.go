@@ -62,7 +62,7 @@ func printHistory(t *session.Terminal, dir, tenant, key string) error {
 	case !known:
 		return fmt.Errorf("the archive has no tenant %q; %s", tenant, a.Describe())
 	case versions == 0:
-		t.Note("The archive has no version of %q; %s.", key, a.Describe())
+		t.Note("The archive has no version of %s; %s.", pb.PrintableKey(key), a.Describe())
 	}
 	return nil
 }

@@ -124,7 +124,7 @@ func indexListCommand() *cobra.Command {
 		for _, x := range t.GetIndexes() {
 			state := x.State
 			if x.State == pb.IndexFailed {
-				state = fmt.Sprintf("failed: %s %q", x.Detail, x.Keys)
+				state = pb.WithPrintableKeys(fmt.Sprintf("failed: %s %q", x.Detail, x.Keys))
 			}
 			table.Row(x, x.Name, pb.PrintableKey(x.Prefix), pb.PrintableKey(strings.Join(x.Fields, " ")), x.Unique, x.Expire, state)
 		}

@@ -237,9 +237,9 @@ func describeStranded(w *pb.StrandedWrite) string {
 			session.Moment(w.ResolvedUnixMs))
 	case w.Conflict != 0:
 		fmt.Fprintf(&text, "\nIt is open, and a replay without --force would be refused: %s.",
-			w.Conflict.Explain(w.ConflictKey))
+			pb.WithPrintableKeys(w.Conflict.Explain(w.ConflictKey)))
 		if w.ForceRefusal != "" {
-			fmt.Fprintf(&text, "\nSo would one with --force, just now: %s.", w.ForceRefusal)
+			fmt.Fprintf(&text, "\nSo would one with --force, just now: %s.", pb.WithPrintableKeys(w.ForceRefusal))
 		}
 	default:
 		text.WriteString("\nIt is open, and a replay would undo nothing that was done since.")

@@ -9,6 +9,7 @@ import (
 
 	"tidewell.dev/homeport/internal/cli/session"
 	"tidewell.dev/homeport/internal/operate/reconcile"
+	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
 func strandedReplayCommand() *cobra.Command {
@@ -116,7 +117,7 @@ func reportTally(s *session.Session, tally reconcile.Tally) error {
 		return nil
 	}
 	for _, refusal := range tally.Refusals {
-		s.Say("  %s: %s", refusal.ID, refusal.Reason)
+		s.Say("  %s: %s", refusal.ID, pb.WithPrintableKeys(refusal.Reason))
 	}
 	return fmt.Errorf("%s refused; `homeport stranded list` shows what is still open, and `homeport stranded show ID` why",
 		session.Count(tally.Refused, "write"))
