@@ -11,6 +11,7 @@ import (
 
 	"tidewell.dev/homeport/client"
 	"tidewell.dev/homeport/internal/cli/session"
+	"tidewell.dev/homeport/internal/node/auth"
 	"tidewell.dev/homeport/internal/verdict"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
@@ -71,8 +72,24 @@ func askForStatuses(s *session.Session, shards bool) statuses {
 			regions[i].Err = refusal
 		}
 		cancel()
+		if strings.Contains(regions[i].Err.Error(), auth.CannotJudge) {
+			regions[i] = askOverLink(s, regions[i], shards)
+		}
 	}
 	return regions
+}
+
+// askOverLink has the other region judge the token and fetch the status, as the console does. So the verdict does not
+// depend on which token asks for it. It returns the refusal if that fails too.
+func askOverLink(s *session.Session, refused regionStatus, shards bool) regionStatus {
+	ctx, cancel := context.WithTimeout(s.Ctx, session.RegionTimeout)
+	defer cancel()
+	request := &pb.Request{Far: true, Body: &pb.Request_Status{Status: &pb.StatusRequest{Shards: shards}}}
+	response, err := s.Client.In(refused.Region.Other()).Do(ctx, request)
+	if err != nil || response.GetStatus().GetRegion() != refused.Region {
+		return refused
+	}
+	return regionStatus{Region: refused.Region, Value: response.GetStatus()}
 }
 
 // silence is the JSON of a region that gave no status.

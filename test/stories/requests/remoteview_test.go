@@ -2,6 +2,7 @@ package requests
 
 import (
 	"testing"
+	"time"
 
 	pb "tidewell.dev/homeport/proto/homeportv1"
 	. "tidewell.dev/homeport/test/stories"
@@ -20,6 +21,21 @@ func TestTheOtherRegionIsShownWhileItAnswers(t *testing.T) {
 	c.Expect(pb.Code_CODE_UNAVAILABLE, West, status)
 	c.Heal()
 	c.Eventually("east answers again", func() bool { return c.Do(West, status).GetStatus() != nil })
+}
+
+func TestTheOtherRegionIsShownWhileAnyOfItsNodesAnswers(t *testing.T) {
+	status := &pb.Request{Far: true, Body: &pb.Request_Status{Status: &pb.StatusRequest{}}}
+	nodes := &pb.Request{Far: true, Body: &pb.Request_ListNodes{ListNodes: &pb.ListNodesRequest{}}}
+	c := NewSteadyCluster(t)
+	c.Converge()
+	c.Nodes[East][0].Kill()
+	c.Nodes[East][1].Kill()
+	for range 10 {
+		c.Run(time.Second)
+		answer := c.DoAt(c.Nodes[West][0], status.CloneVT())
+		Equal(c, "the region that answers", answer.GetStatus().GetRegion(), East)
+		c.DoAt(c.Nodes[West][0], nodes.CloneVT()) // It times out, since East has no directory.
+	}
 }
 
 // The API refuses these too, but the receiver does not rely on that.

@@ -28,7 +28,7 @@ func (r *reader) inquire(j *job, s *shard.Shard, notLost func()) {
 	}
 	switch leader, known := r.directory.Resolve(s.Status().Leader); {
 	case origin != r.region:
-		r.remoteView.askAboutToken(j.Actor, probe, heed)
+		r.remoteView.askAnyHolder(j.Actor, probe, heed)
 	case s.Status().Leading:
 		s.Barrier(func(err error) {
 			switch _, strange := s.StrangeToken(request); {
@@ -72,7 +72,7 @@ func (r *reader) inquireKeyless(j *job, s *shard.Shard, notYet *pb.Response) {
 	case origin != r.region && r.mirror.Lag(s.ID) > tokenWait(j.GetRequest()) && r.remote.passRemote(j, notYet):
 		// The key may be in the backlog, if the other region has restarted since this one last heard it.
 	case origin != r.region:
-		r.remoteView.askAboutToken(j.Actor, probeOf(j.GetRequest()), func(response *pb.Response) {
+		r.remoteView.askAnyHolder(j.Actor, probeOf(j.GetRequest()), func(response *pb.Response) {
 			if response.GetError().GetCode() != pb.Code_CODE_LOST {
 				response = notYet
 			}

@@ -35,12 +35,17 @@ type remoteView struct {
 }
 
 func (v *remoteView) askOtherRegion(actor string, request *pb.Request, reply func(*pb.Response)) {
+	if request.MayAskFar() {
+		v.askAnyHolder(actor, request, reply)
+		return
+	}
 	v.ask(v.turn, actor, request, reply)
 }
 
-// askAboutToken replies with the first response of any node, or with the last failure. A read waits for less time than it takes to give
-// up on a node that is down, so each holder of the remote directory is asked as soon as the one before it is slow.
-func (v *remoteView) askAboutToken(actor string, probe *pb.Request, reply func(*pb.Response)) {
+// askAnyHolder replies with the first response of any node, or with the last failure. A caller waits for less time than
+// it takes to give up on a node that is down, so each holder of the remote directory is asked as soon as the one before
+// it is slow.
+func (v *remoteView) askAnyHolder(actor string, request *pb.Request, reply func(*pb.Response)) {
 	first, holders, failed, replied := v.turn, 1, 0, false
 	if topology := v.directory.Remote(); topology != nil {
 		holders = max(len(topology.Directory), 1)
@@ -50,7 +55,7 @@ func (v *remoteView) askAboutToken(actor string, probe *pb.Request, reply func(*
 		if replied || turn == first+holders {
 			return
 		}
-		v.ask(turn, actor, probe, func(response *pb.Response) {
+		v.ask(turn, actor, request, func(response *pb.Response) {
 			if response.GetError().GetCode() != pb.Code_CODE_UNAVAILABLE {
 				v.turn = max(v.turn, turn)
 			} else if failed++; failed < holders && v.lease.Standing().LinkUp {
