@@ -255,6 +255,9 @@ func (c *Core) Credential(secretHash [32]byte) (_ *pb.Credential, trusted bool) 
 // RemoteURLs returns the HTTP addresses of a few nodes of the other region. Safe from any goroutine.
 func (c *Core) RemoteURLs() []string { return c.directory.Remote().DirectoryURLs() }
 
+// NearURLs returns the HTTP addresses of a few nodes of this region. Safe from any goroutine.
+func (c *Core) NearURLs() []string { return c.directory.Near().DirectoryURLs() }
+
 // Vitals is one node's own state, for its metrics.
 type Vitals struct {
 	Standing    lease.Standing

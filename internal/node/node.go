@@ -148,6 +148,7 @@ func (n *node) serve(ctx context.Context, running *core.Core, yield func()) erro
 		MemoryBytes: int(memory.Callers(n.config.Memory)), TLS: n.forClients(), Registry: n.registry, Log: n.log,
 		Cluster:    func() string { return n.config.Cluster },
 		RemoteURLs: running.RemoteURLs,
+		NearURLs:   running.NearURLs,
 		Keys:       n.keys,
 	})
 	n.traffic.server.Store(server)

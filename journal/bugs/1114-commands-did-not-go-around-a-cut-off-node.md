@@ -14,6 +14,8 @@
 
 **Still open.** That breaks E3, by which a `fenced` region acknowledges no write. No answer keeps both, since the node sees the same whether the others are dead or only out of its reach. `TestANodeThatOnlyClientsReachDoesNotCallItsRegionFenced` is marked.
 
+The console at such a node [asks other nodes](../decisions/the-console-asks-other-nodes.md), and shows their status.
+
 **Refusing was tried too.** A node that hears no leader and under half of its region answered `unavailable`. A region that has really lost most machines then gave no status at any node, and `TestARegionIsServingUntilItLosesMostOfItsMachines` failed. 0.2.0 promises that every node gives the status, whatever state its region is in. To wait is the same, since dead nodes never answer. Nor can the node ask the witness or the other region, from which it is cut off too.
 
 **Cost.** Clients learn of the cut when the node's lease ends, and an order in its first 1.5 s can still end unknown.

@@ -46,6 +46,7 @@ func findBrowser(t *testing.T) string {
 func launch(t *testing.T, browser string) *tab {
 	// The sandbox cannot start as root or in most containers, and this browser sees only our own pages.
 	options := append(chromedp.DefaultExecAllocatorOptions[:], chromedp.ExecPath(browser), chromedp.NoSandbox, chromedp.WindowSize(1280, 900))
+	options = append(options, chromedp.IgnoreCertErrors) // A local cluster has its own authority.
 	ctx, cancel := chromedp.NewExecAllocator(context.Background(), options...)
 	t.Cleanup(cancel)
 	return attach(ctx, t)

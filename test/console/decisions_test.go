@@ -67,7 +67,7 @@ func TestDiscardAllLeavesAWriteThatArrivesWhileItAsks(t *testing.T) {
 	s.see(".notice", "“Current” may be old", "The overview shows why")
 	s.click(".stranded", "Discard")
 	s.click("dialog", "Discard")
-	s.see(".stranded", "West has not confirmed it", "Repeat the discard")
+	s.see(".stranded", "west has not confirmed it", "Repeat the discard")
 	s.seeNo(".stranded", "Open", "Replay")
 }
 

@@ -39,7 +39,7 @@ func withMocks(t *testing.T, cases map[string]func(*mock)) {
 		t.Run(name, func(t *testing.T) {
 			m := &mock{}
 			mux := http.NewServeMux()
-			mux.Handle("/", console.Handler(nil))
+			mux.Handle("/", console.Handler(nil, nil))
 			mux.Handle("/v1/", m)
 			mux.Handle("/v1/verdict", rest.Handler(judge{}, mux, mux))
 			server := httptest.NewServer(mux)

@@ -62,7 +62,7 @@ func (s *story) lookAsAReader() {
 func alone(t *testing.T) *tab {
 	t.Parallel()
 	b := launch(t, findBrowser(t))
-	server := httptest.NewServer(console.Handler(nil))
+	server := httptest.NewServer(console.Handler(nil, nil))
 	t.Cleanup(server.Close)
 	b.open(server.URL)
 	return b

@@ -19,7 +19,7 @@ import (
 )
 
 func (s *Server) newHTTP() *http.Server {
-	routes := rest.Handler(overHTTP{s}, s.metricsHandler(), console.Handler(s.config.RemoteURLs))
+	routes := rest.Handler(overHTTP{s}, s.metricsHandler(), console.Handler(s.config.NearURLs, s.config.RemoteURLs))
 	if s.config.Cluster != nil {
 		routes = rest.KeepingToCluster(s.config.Cluster, s.config.Region, routes)
 	}

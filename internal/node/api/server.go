@@ -84,6 +84,8 @@ type Config struct {
 	Region pb.Region
 	// RemoteURLs, if set, returns the nodes of the other region that the console may ask for their status.
 	RemoteURLs func() []string
+	// NearURLs, if set, returns the nodes of this region that the console may ask when this one gives no status.
+	NearURLs func() []string
 	// AdminToken is the bootstrap admin's bearer token.
 	AdminToken string
 	// MemoryBytes is what callers' requests and answers may hold in all. Their connections may hold as much

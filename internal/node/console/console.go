@@ -1,6 +1,6 @@
 // Package console serves the operators' console: files that are the same for everyone, and hold no data.
 // All that the page shows it asks of /v1, at the node that served it, with the operator's own token. The one
-// exception is that it asks the other region for its status directly, when that does not come over the link.
+// exception is that it asks other nodes for a status or a verdict, when this one cannot give it.
 //
 // The files in web/ are sent as they are written. They build the page from text nodes alone, and the
 // policy below has the browser hold them to that: no inline code, no other origin, no string as HTML.
@@ -15,6 +15,7 @@ import (
 	"io/fs"
 	"net/http"
 	"path"
+	"slices"
 	"strings"
 	"time"
 )
@@ -33,26 +34,39 @@ var types = map[string]string{
 	".svg":  "image/svg+xml",
 }
 
-// Handler serves the page at / and its parts under /console/. If remoteURLs is not nil, the page may ask the nodes
-// that it returns for their status, and for nothing else. /console/far.json lists them, as the policy does.
-func Handler(remoteURLs func() []string) http.Handler {
+// Handler serves the page at / and its parts under /console/. The page may ask the nodes that the two functions return
+// for a status or a verdict, and for nothing else. Either may be nil. /console/near.json lists the nodes of this
+// region, and /console/far.json those of the other.
+func Handler(nearURLs, remoteURLs func() []string) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		far := []string{}
-		if remoteURLs != nil {
-			far = append(far, remoteURLs()...)
-		}
+		near, far := listed(nearURLs), listed(remoteURLs)
 		allowed := policy
-		for _, url := range far {
-			allowed += " " + url + "/v1/status"
+		for _, url := range slices.Concat(near, far) {
+			allowed += " " + url + "/v1/status " + url + "/v1/verdict"
 		}
 		w.Header().Set("Content-Security-Policy", allowed)
-		if r.URL.Path == "/console/far.json" {
-			w.Header().Set("Content-Type", "application/json")
-			_ = json.NewEncoder(w).Encode(far) // It fails only for a client that has left.
-			return
+		switch r.URL.Path {
+		case "/console/near.json":
+			serveList(w, near)
+		case "/console/far.json":
+			serveList(w, far)
+		default:
+			serve(w, r)
 		}
-		serve(w, r)
 	})
+}
+
+// listed never returns nil, which JSON would write as null.
+func listed(urls func() []string) []string {
+	if urls == nil {
+		return []string{}
+	}
+	return append([]string{}, urls()...)
+}
+
+func serveList(w http.ResponseWriter, urls []string) {
+	w.Header().Set("Content-Type", "application/json")
+	_ = json.NewEncoder(w).Encode(urls) // It fails only for a client that has left.
 }
 
 func serve(w http.ResponseWriter, r *http.Request) {

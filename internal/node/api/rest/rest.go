@@ -89,11 +89,11 @@ func taking(parameters []*parameter, handler http.Handler) http.HandlerFunc {
 	}
 }
 
-// sharingStatus lets a page from another origin ask for the status, as the other region's console does
-// during a cut. That gives a stranger's page nothing: it needs a token, which no browser adds by itself.
+// sharingStatus lets a page from another origin ask for the status and the verdict, as another node's console does
+// when that node cannot. That gives a stranger's page nothing: it needs a token, which no browser adds by itself.
 func sharingStatus(next http.Handler) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
-		if r.URL.Path == "/v1/status" && r.Header.Get("Origin") != "" {
+		if (r.URL.Path == "/v1/status" || r.URL.Path == "/v1/verdict") && r.Header.Get("Origin") != "" {
 			w.Header().Set("Access-Control-Allow-Origin", "*")
 			if r.Method == http.MethodOptions {
 				w.Header().Set("Access-Control-Allow-Headers", "Authorization")

@@ -1,16 +1,17 @@
-// Requests to the node that served the page.
+// Requests to the node that served the page, and answers that are kept.
 
 import { parseAnswer } from './documents.js';
 import { redraw } from './dom.js';
+import { sentence } from './format.js';
 import { session, signOut } from './session.js';
 
 // Longer than a node takes to give up on a question or an order. A filtered page may scan a whole list.
 const patienceMs = { question: 6_000, order: 20_000, page: 120_000 };
 
 /** A refusal as the API words it, or the lack of any answer. */
-class Problem extends Error {
+export class Problem extends Error {
   constructor({ code, detail, outcome }, unconfirmed) {
-    super(detail[0].toUpperCase() + detail.slice(1) + '.');
+    super(`${sentence(detail)}.`);
     Object.assign(this, { code, detail, unconfirmed, uncertain: outcome === 'unknown' });
   }
 }
@@ -48,33 +49,6 @@ export const post = (path, body, parse) => request('order', path, JSON.stringify
 /** Has the node judge what each region answered, by the rules of `homeport status`. */
 export const verdictOn = answers => request('question', 'verdict', JSON.stringify(answers));
 
-// The page's policy allows only the addresses that the node knew when it served the page, so these are read once.
-const farURLs = fetch('/console/far.json', { cache: 'no-store' }).then(response => response.json()).catch(() => []);
-
-/**
- * Asks nodes of the other region for its status, past the link. It gives undefined if none answers soon, and throws
- * if those that answer refuse.
- */
-export async function farStatus(region) {
-  const headers = { Authorization: `Bearer ${session.token}` };
-  const ask = async url => {
-    const response = await fetch(`${url}/v1/status`, { signal: AbortSignal.timeout(2000), cache: 'no-store', headers });
-    const answer = await response.json();
-    if (!response.ok) throw new Problem(answer);
-    if (answer.region !== region) throw new Error('the address is now another region’s');
-    return answer;
-  };
-  // A token that came over TLS does not go on without it.
-  const urls = (await farURLs).filter(url => url.startsWith(location.protocol));
-  try {
-    return await Promise.any(urls.map(ask));
-  } catch ({ errors }) {
-    const refusal = errors.find(error => error instanceof Problem);
-    if (refusal) throw refusal;
-    return undefined;
-  }
-}
-
 /** Gets the next page of a list that is not empty, or else its last. */
 export async function getPage(path, parameters, parse) {
   for (let { cursor } = parameters; ;) {
@@ -88,17 +62,19 @@ export async function getPage(path, parameters, parse) {
  * An answer that is kept: the last `value`, the time it came `at`, and the `problem` if the last try
  * failed. With everyMs it is asked for again, one request at a time, until the signal ends it.
  * everyMs may be a function of the last value. `settled` is called after each try.
+ * With `until`, it is not asked for again by itself while that holds of the value.
  */
-export function watch(ask, { everyMs, signal, settled } = {}) {
+export function watch(ask, { everyMs, signal, settled, until } = {}) {
+  let [asked, answered] = [0, 0];
   const kept = {
     /** The value, unless it may be out of date. */
     get fresh() { return this.problem ? undefined : this.value; },
     async refresh() {
-      try {
-        Object.assign(kept, { value: await ask(), at: Date.now(), problem: null });
-      } catch (problem) {
-        kept.problem = problem;
-      }
+      const turn = ++asked;
+      const outcome = await ask().then(value => ({ value, at: Date.now(), problem: null }), problem => ({ problem }));
+      if (turn < answered) return; // A later request has overtaken this one.
+      answered = turn;
+      Object.assign(kept, outcome);
       settled?.();
       redraw();
     },
@@ -108,7 +84,14 @@ export function watch(ask, { everyMs, signal, settled } = {}) {
   kept.first = kept.refresh();
   (async () => {
     await Promise.all([kept.first, pause()]);
-    while (everyMs && !signal.aborted) await Promise.all([kept.refresh(), pause()]);
+    while (everyMs && !signal.aborted) await Promise.all([until?.(kept.value) || kept.refresh(), pause()]);
   })();
   return kept;
 }
+
+/**
+ * A page of a list to decide on. Once it has items it is left alone, so that nothing moves under a hand that is about
+ * to decide. While it has none it is read again.
+ */
+export const watchWhileEmpty = (ask, signal) =>
+  watch(ask, { everyMs: 2000, signal, until: page => page?.items.length > 0 });

@@ -1,8 +1,9 @@
-// What this node knows of both regions. The other region is asked through this node and on its own
-// timer, so nothing here waits for it. In a cut the browser asks it for its status directly.
+// What is known of both regions. Each is asked through this node and on its own timer, so neither waits for the other.
+// What this node cannot say, the browser asks of other nodes, as `homeport status` does.
 
-import { farStatus, get, verdictOn, watch } from './api.js';
+import { get, verdictOn, watch } from './api.js';
 import { redraw } from './dom.js';
+import { statusFromPeers, verdictFromPeers } from './peers.js';
 import { session } from './session.js';
 
 export const regions = ['east', 'west'];
@@ -64,11 +65,13 @@ class Side {
 export class Cluster {
   /** The node's judgement of the two statuses: its `value`, or the `problem` that kept it from giving one. */
   verdict = {};
+  /** Why this node's own status is not the one shown, if it is not. */
+  problem;
   #judging = false;
 
   constructor(signal) {
     const judge = () => signal.aborted || this.#judge();
-    this.near = new Side(false, () => get('status'), signal, judge);
+    this.near = new Side(false, () => this.#askNear(), signal, judge);
     this.far = new Side(true, () => this.#askFar(), signal, judge);
     watch(async () => {
       const caller = session.caller ?? await get('whoami');
@@ -76,31 +79,61 @@ export class Cluster {
     }, { everyMs: 1000, signal });
   }
 
+  async #askNear() {
+    let own, problem;
+    try {
+      own = await get('status');
+    } catch (failure) {
+      problem = failure;
+    }
+    // A node that is cut from the rest of its region cannot tell that from their death.
+    const doubtful = !own || (own.state === 'fenced' && own.nodes_silent.length > 0);
+    const second = doubtful && session.token
+      && await statusFromPeers({ region: this.here, relayed: true }).catch(() => undefined);
+    const cutOff = own && second && second.state !== 'fenced' && second.nodes_silent.length > 0;
+    this.problem = cutOff ? new Error('This node may be cut off from the rest of its region.') : problem;
+    if (own) return cutOff ? second : own;
+    if (second) return second;
+    throw problem;
+  }
+
   async #askFar() {
     try {
       return await get('status', { far: true });
     } catch (problem) {
       await this.near.status.first;
-      const status = this.status && await farStatus(this.there);
+      const status = session.token
+        && await statusFromPeers({ far: true, region: this.there, relayed: Boolean(this.problem) });
       if (!status) throw problem;
       return status;
     }
   }
 
+  /** A region's refusal is something to judge. This node's silence is not. */
+  get #canJudge() {
+    const { fresh, problem } = this.near.status;
+    return Boolean(fresh ? this.far.answer : problem?.code && this.far.status.fresh);
+  }
+
   // One request at a time, so that no verdict replaces a later one.
   async #judge() {
-    if (this.#judging || !this.near.status.fresh || !this.far.answer) return;
+    if (!this.#canJudge) this.verdict = {};
+    if (this.#judging || !this.#canJudge) return;
     this.#judging = true;
     const answers = { [this.here]: this.near.answer, [this.there]: this.far.answer };
-    this.verdict = await verdictOn(answers).then(value => ({ value }), problem => ({ problem }));
+    const verdict = await (this.problem ? Promise.reject(this.problem) : verdictOn(answers))
+      .catch(problem => verdictFromPeers(answers).catch(() => Promise.reject(problem)))
+      .then(value => ({ value }), problem => ({ problem }));
+    this.verdict = this.#canJudge ? verdict : {};
     this.#judging = false;
     redraw();
   }
 
   /** This region's last status. Pages are shown only once there is one. */
   get status() { return this.near.status.value; }
-  get here() { return this.status.region; }
-  get there() { return other(this.here); }
+  /** The regions' names are undefined until either has given a status. */
+  get here() { return this.status?.region ?? (this.far.status.value && other(this.far.status.value.region)); }
+  get there() { return this.here && other(this.here); }
 
   side(region) { return region === this.here ? this.near : this.far; }
 
@@ -112,15 +145,16 @@ export class Cluster {
 
   /** Whether this region is known to have all that the other wrote until a moment ago. */
   get upToDate() {
-    const { state, deposed, link } = this.status;
+    const { state, deposed, link } = this.near.status.fresh ?? {};
+    if (this.problem) return false; // The status is another node's, and the pages are this one's.
     return state === 'serving' && (deposed === this.there || (link.up && link.lag_seconds < steadyLagSeconds));
   }
 
-  /** How many tenants a region owns, by its own count if it gives one. */
+  /** How many tenants a region owns, by its own count or else by the other's. It is undefined if neither answers. */
   owned(region) {
     if (this.verdict.value?.taken_over === region) return 0;
-    const own = region === this.here ? this.status : this.far.status.fresh;
-    return own?.tenants_owned ?? this.status.tenants - this.status.tenants_owned;
+    const [own, theirs] = [region, other(region)].map(each => this.side(each).status.fresh);
+    return own?.tenants_owned ?? (theirs && theirs.tenants - theirs.tenants_owned);
   }
 
   /** Seconds until what a region had to send at a sample has arrived: Infinity if it is not gaining. */
@@ -131,8 +165,14 @@ export class Cluster {
     return sample.gain > 0 ? sample.backlog / sample.gain : Infinity;
   }
 
-  /** A node of the region that was up when last heard of, other than the one that served this page. */
+  /** A node of the region that had a part in its present status, other than the one that served this page. */
   anotherNode(region) {
-    return this.side(region).nodes.value?.find(node => node.state === 'up' && /^https?:/.test(node.http) && node.http !== location.origin);
+    const { status: { fresh }, nodes: { value: nodes = [] } } = this.side(region);
+    if (fresh?.inReach) {
+      const http = fresh.inReach;
+      return nodes.find(node => node.http === http) ?? { name: `${region} (${new URL(http).host})`, http };
+    }
+    const heard = new Set(fresh?.traffic.map(each => each.node));
+    return nodes.find(({ name, http }) => heard.has(name) && /^https?:/.test(http) && http !== location.origin);
   }
 }

@@ -44,7 +44,7 @@ export function confirm(build) {
     phrase && h('label.field', h('span', 'To go on, type ', h('strong.name', phrase)),
       h('input', { name: 'phrase', oninput, autocomplete: 'off', spellcheck: 'false' })),
     trouble(problem),
-    !mayChange() && h('p.notice.warn', onlyLooks),
+    !mayChange() && h('p.notice.warn', onlyLooks()),
     h('.actions', close(sending ? 'Close' : 'Cancel'), h('button', { class: phrase ? 'danger' : 'primary', disabled: !allowed() }, sending ? 'Working…' : verb)),
   ];
   const unmount = mount(dialog, () => h('form', { onsubmit, key: !outcome },

@@ -3,11 +3,19 @@
 const fewCharacters = 120;
 const [leadIn, leadOut] = [20, 40];
 
-const invisible = /(?![ \n])[\p{C}\p{Z}\p{Default_Ignorable_Code_Point}]/gu;
+/**
+ * Its group has a character that looks like a space or like nothing, or that reorders others. It passes over a whole
+ * emoji, whose joiners and selectors do show.
+ */
+export const invisible =
+  /(?=[^\0-\x7f]|.\ufe0f)\p{RGI_Emoji}|((?![ \n])[\p{C}\p{Z}\p{Default_Ignorable_Code_Point}])/gv;
 const escaped = unit => `\\u${unit.charCodeAt(0).toString(16).padStart(4, '0')}`;
 
-/** Spells as JSON would the characters that look like a space or like nothing, or that reorder others. */
-export const visible = text => text.replace(invisible, character => character.split('').map(escaped).join(''));
+/** Spells the invisible characters of some JSON as escapes, which leaves its value the same. */
+export const visible = json =>
+  json.replace(invisible, (emoji, character) => (character ? character.split('').map(escaped).join('') : emoji));
+
+const graphemes = new Intl.Segmenter();
 
 function firstDifference(a, b) {
   let i = 0;
@@ -15,14 +23,17 @@ function firstDifference(a, b) {
   return i;
 }
 
-/** Keeps what lies around each of some places, which are in order. */
+/** Keeps the whole characters that lie around each of some places, which are in order. */
 function around(places, text) {
+  const characters = graphemes.segment(text);
   let kept = '';
   let end = 0;
   for (const place of places.filter(each => each <= text.length)) {
-    const start = Math.max(end, place - leadIn);
-    kept += (start > end ? '…' : '') + text.slice(start, place + leadOut);
-    end = place + leadOut;
+    const start = Math.max(end, characters.containing(Math.max(0, place - leadIn)).index);
+    const last = characters.containing(Math.min(text.length, place + leadOut) - 1);
+    const stop = last.index + last.segment.length;
+    kept += (start > end ? '…' : '') + text.slice(start, stop);
+    end = stop;
   }
   return end < text.length ? `${kept}…` : kept;
 }

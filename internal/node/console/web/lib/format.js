@@ -10,6 +10,8 @@ export const plural = (n, noun, nouns = `${noun}s`) => `${count(n)} ${n === 1 ? 
 /** A count that is only a lower bound unless it is complete. */
 export const bounded = (n, complete) => (complete ? count(n) : n > 0 ? `At least ${count(n)}` : 'Not yet known');
 export const title = text => text[0].toUpperCase() + text.slice(1);
+/** Gives a capital to a first word of plain letters. A name such as east-1 stays as it is. */
+export const sentence = text => text.replace(/^[a-z]+(?=[ ,']|$)/, title);
 export const moment = unixMs => `${clock.format(unixMs)} UTC`;
 export const gibibytes = bytes => `${brief.format(bytes / 2 ** 30)} GiB`;
 

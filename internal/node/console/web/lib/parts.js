@@ -3,7 +3,8 @@
 import { query } from './api.js';
 import { h } from './dom.js';
 import { since, title } from './format.js';
-import { mayChange, openElsewhere } from './session.js';
+import { mayChange, openElsewhere, session } from './session.js';
+import { prose } from './words.js';
 
 const tones = {
   good: ['serving', 'up', 'done', 'replayed'],
@@ -17,9 +18,6 @@ export const regionName = region => h('span.region-name', { class: region }, tit
 export const tenantLink = name => h('a.name', { href: `#/tenants/${name}` }, name);
 export const fact = (name, value) => h('div', h('dt', name), h('dd', value ?? '–'));
 export const empty = text => h('p.empty', text);
-
-/** Words from the server. Its `commands` are set as code, and the regions get their capitals. */
-export const prose = text => title(text).split('`').map((part, i) => (i % 2 ? h('code', part) : part.replace(/(?<= )(?<!--\w+ )(east|west)(?=[ ,;']|\.( |$)|$)/g, title)));
 
 const unconfirmed = 'The region that answered may have been taken over, so this may be of any age.';
 
@@ -39,11 +37,13 @@ export const shown = (kept, draw) => [
   kept.value ? draw(kept.value) : !kept.problem && empty('Loading…'),
 ];
 
-export const onlyLooks = 'A reader’s token may change nothing.';
+/** Why no order may be given. */
+export const onlyLooks = () =>
+  (session.caller ? 'A reader’s token may change nothing.' : 'This node has not said what your token may do.');
 
 /** A button that changes something, or opens a dialog that does. */
 export function orderButton(selector, { disabled, onclick }, label) {
-  return h(selector, { onclick, disabled: disabled || !mayChange(), title: !mayChange() && onlyLooks }, label);
+  return h(selector, { onclick, disabled: disabled || !mayChange(), title: !mayChange() && onlyLooks() }, label);
 }
 
 export const heading = (name, about, ...actions) => h('header.heading', h('div', h('h1', name), h('p', about)), h('.actions', actions));

@@ -4,7 +4,8 @@ import { compare, indent } from '../lib/documents.js';
 import { h, redraw } from '../lib/dom.js';
 import { excerpts, isLong, visible } from '../lib/excerpts.js';
 import { plural } from '../lib/format.js';
-import { askedByKey, changedSince, onlyEdit, verbOf } from './items.js';
+import { exact, key } from '../lib/words.js';
+import { askedByKey, changedSince, onlyEdit, sequenceMark, verbOf } from './items.js';
 
 // A write may have a thousand records of a megabyte. This much is shown unasked, besides what has changed since.
 const [fewRecords, fewFields] = [5, 8];
@@ -66,25 +67,28 @@ function spelled(asked) {
     put: 'Put: replaces the whole record',
     delete: 'Delete',
     add: `Add ${asked.by} to ${asked.path || 'the document'}`,
-    merge: `Merge ${asked.value}`,
+    merge: `Merge ${visible(asked.value ?? '')}`,
     check: 'Check',
     next: `Take number ${asked.number ?? '(not known)'} of ${asked.next}${asked.path ? ` into ${asked.path}` : ''}`,
   }[verbOf(asked)];
-  return visible([
+  return [
     action,
     asked.min && `leaving at least ${asked.min}`,
     asked.max && `leaving at most ${asked.max}`,
-    asked.if && `if it has ${asked.if}`,
+    asked.if && `if it has ${visible(asked.if)}`,
     asked.if_match && `sent with if_match ${asked.if_match}`,
     asked.if_none_match && 'sent with if_none_match *',
-  ].filter(Boolean).join(', '));
+  ].filter(Boolean).join(', ');
 }
 
 const askedRow = asked => asked && h('tr.asked',
   h('th', { scope: 'row' }, 'Asked'),
-  h('td'), h('td.stranded-change', h('pre', asked.map(spelled).join('\n'))), h('td'));
+  h('td'), h('td.stranded-change', h('pre', exact(asked.map(spelled).join('\n')))), h('td'));
 
-const keyRow = (key, words) => h('tr.record', h('th', { scope: 'rowgroup' }, h('bdi.key', visible(key))), words.map(word => h('td', word)));
+const named = name => (name.startsWith(sequenceMark) ? ['Sequence ', key(name.slice(1))] : key(name));
+
+const keyRow = (name, words) => h('tr.record',
+  h('th', { scope: 'rowgroup' }, named(name)), words.map(word => h('td', word)));
 
 function presence(op, item) {
   const unseen = item.before_unknown ? 'Unknown' : item.before_omitted && omitted;
@@ -122,12 +126,12 @@ export function comparison(item, { everyLaterChange = false } = {}) {
   const first = ops.filter((op, i) => i < fewRecords || changedSince(op, item));
   const written = new Set(ops.map(op => op.key));
   // These were only checked, or else the write was rescued before it was worked out.
-  const withoutDocuments = [...asked].filter(([key]) => !written.has(key));
+  const withoutDocuments = [...asked].filter(([name]) => !written.has(name));
   return [
     h('table.comparison',
       h('thead', h('tr', ['Record', 'Before', 'Stranded', 'Current'].map(name => h('th', { scope: 'col' }, name)))),
       (unfolded.has(item) ? ops : first).map(op => record(op, item, asked.get(op.key), everyLaterChange)),
-      withoutDocuments.map(([key, sent]) => h('tbody', keyRow(key, ['Not shown', '', 'Not shown']), askedRow(sent)))),
+      withoutDocuments.map(([name, sent]) => h('tbody', keyRow(name, ['Not shown', '', 'Not shown']), askedRow(sent)))),
     ops.length > first.length && unfold(item, `All ${plural(ops.length, 'record')} of this write`),
   ];
 }

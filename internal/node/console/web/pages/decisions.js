@@ -4,9 +4,9 @@
 import { getPage, watch } from '../lib/api.js';
 import { confirm } from '../lib/dialog.js';
 import { h, redraw } from '../lib/dom.js';
-import { visible } from '../lib/excerpts.js';
 import { count, plural } from '../lib/format.js';
 import { badge, trouble } from '../lib/parts.js';
+import { key } from '../lib/words.js';
 import { comparison } from './comparison.js';
 import { askedByKey, cautions, isCreation, nameOf, onlyEdit } from './items.js';
 
@@ -31,7 +31,7 @@ export function force(onPage, decide) {
   const asked = askedByKey(item);
   const effectOn = op => (onlyEdit(asked.get(op.key)) && 'edited') || (op.value === null ? 'deleted' : 'replaced');
   const { edited, deleted, replaced } = Object.groupBy(item.ops, effectOn);
-  const effect = (ops, words) => ops && h('p.effect', words, h('span.name', ops.map((op, i) => [i > 0 && ', ', h('bdi.key', visible(op.key))])));
+  const effect = (ops, words) => ops && h('p.effect', words, h('span.name', ops.map((op, i) => [i > 0 && ', ', key(op.key)])));
   confirm(() => ({
     name: `Replay ${nameOf(item)} anyway`,
     verb: replaced || deleted ? 'Overwrite' : 'Replay',

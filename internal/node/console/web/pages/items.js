@@ -22,8 +22,11 @@ export function originOf({ written_unix_ms: written, outcome_unknown: rescued, e
 
 export const verbOf = asked => ['put', 'delete', 'add', 'merge', 'check', 'next'].find(verb => verb in asked);
 
+/** Sets a sequence's name apart from every record's key, which can have no control character. */
+export const sequenceMark = '\0';
+
 /** A next names its sequence under its verb, and need have no record. */
-const keyOf = asked => asked.into ?? ('next' in asked ? `Sequence ${asked.next}` : asked[verbOf(asked)]);
+const keyOf = asked => asked.into ?? ('next' in asked ? sequenceMark + asked.next : asked[verbOf(asked)]);
 
 /** Maps each key to the operations that the client sent for it. It is empty for plain puts and deletes. */
 export const askedByKey = item => Map.groupBy(item.asked ?? [], keyOf);

@@ -1,11 +1,11 @@
-// The ledger, tenant by tenant and a page at a time. It is read once, so that nothing moves under a
-// hand that is about to decide.
+// The ledger, tenant by tenant and a page at a time.
 
-import { getPage, post, query, watch } from '../lib/api.js';
+import { getPage, post, query, watchWhileEmpty } from '../lib/api.js';
 import { parseLedger } from '../lib/documents.js';
 import { h, redraw } from '../lib/dom.js';
 import { moment, plural, title } from '../lib/format.js';
-import { badge, empty, filter, heading, orderButton, pager, prose, search, shown, tenantLink, trouble } from '../lib/parts.js';
+import { badge, empty, filter, heading, orderButton, pager, search, shown, tenantLink, trouble } from '../lib/parts.js';
+import { key, prose } from '../lib/words.js';
 import { comparison } from './comparison.js';
 import { discard, discardAll, force } from './decisions.js';
 import { cautions, isCreation, labelOf, obstacle, originOf, prospect } from './items.js';
@@ -26,8 +26,8 @@ function update(item, fresh) {
   Object.assign(item, fresh);
 }
 
-export function ledger({ cluster, parameters: { tenant = '', state = 'open', cursor } }) {
-  const page = watch(() => list(tenant, state, cursor, 25));
+export function ledger({ cluster, parameters: { tenant = '', state = 'open', cursor }, signal }) {
+  const page = watchWhileEmpty(() => list(tenant, state, cursor, 25), signal);
   const onPage = id => page.value.items.find(item => item.id === id);
 
   /** A decided item stays where it is, and its decided neighbours learn what its records now hold. */
@@ -83,9 +83,10 @@ export function ledger({ cluster, parameters: { tenant = '', state = 'open', cur
       orderButton('button.quiet', { onclick: () => replayAll(name, page.refresh) }, 'Replay all…'),
       orderButton('button.quiet', { onclick: () => discardAll(name, items, decideOneOfMany, judgeAgain) }, 'Discard all…'))),
     items.map((item, i) => stranded(item, items.slice(0, i), decide)));
+  const none = cursor ? 'No more after the page before.' : 'No such stranded writes.';
   const groups = ({ items, next, complete }) => [
     !complete && h('p.notice.warn', { role: 'status' }, incomplete(cluster.status)),
-    items.length ? [...Map.groupBy(items, item => item.tenant)].map(group) : complete && h('.panel', empty('No such stranded writes.')),
+    items.length ? [...Map.groupBy(items, item => item.tenant)].map(group) : complete && h('.panel', empty(none)),
     pager('#/ledger', { tenant, state }, cursor, next),
   ];
   return () => [
@@ -145,7 +146,7 @@ function stranded(item, earlier, decide) {
         h('.actions', h('h3', labelOf(item)), badge(inDoubt ? 'unknown' : item.state),
           h('span', { class: open && item.conflict && 'warn', role: 'status' }, !inDoubt && advice(item, earlier))),
         h('p.aside', originOf(item),
-          item.idempotency_key && [' · idempotency key ', h('span.name', item.idempotency_key)])),
+          item.idempotency_key && [' · idempotency key ', h('span.name', key(item.idempotency_key))])),
       h('.actions', choices(item, decide))),
     trouble(item.problem),
     open && cautions(item).map(text => h('p.notice.warn', text)),

@@ -4,7 +4,7 @@ import { get, post } from '../lib/api.js';
 import { confirm } from '../lib/dialog.js';
 import { h } from '../lib/dom.js';
 import { count, moment, plural } from '../lib/format.js';
-import { badge, orderButton, panel, regionName, table } from '../lib/parts.js';
+import { badge, orderButton, panel, regionName, shown, table, trouble } from '../lib/parts.js';
 
 const pageItems = 1000;
 const causes = {
@@ -42,7 +42,9 @@ export function lossPanel(kept) {
       cleared ? `Cleared by ${by}` : h('.actions', badge('open'), orderButton('button', { onclick: () => clear(group, kept) }, 'Clear…')),
     ];
   };
-  return losses.length > 0 && panel('Possible losses', table(['Region', 'Why', 'Writes at risk', '#Windows', '#Tenants', 'State'], [...alike.values()].map(row)));
+  if (losses.length === 0) return kept.problem && panel('Possible losses', trouble(kept.problem));
+  const columns = ['Region', 'Why', 'Writes at risk', '#Windows', '#Tenants', 'State'];
+  return panel('Possible losses', shown(kept, () => table(columns, [...alike.values()].map(row))));
 }
 
 function clear(losses, kept) {

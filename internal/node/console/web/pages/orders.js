@@ -1,11 +1,13 @@
 // The three ways that tenants change hands. Each is an order to this region.
 
-import { farStatus, get, post, watch } from '../lib/api.js';
+import { get, post, watch } from '../lib/api.js';
 import { bound } from '../lib/cluster.js';
 import { confirm } from '../lib/dialog.js';
 import { h, redraw } from '../lib/dom.js';
 import { bounded, count, duration, plural, title } from '../lib/format.js';
-import { badge, fact, prose, shown, trouble } from '../lib/parts.js';
+import { badge, fact, shown, trouble } from '../lib/parts.js';
+import { statusFromPeers } from '../lib/peers.js';
+import { aboutRegions, prose } from '../lib/words.js';
 
 export function progress({ kind, state, done, total }) {
   const replays = kind === 'replay';
@@ -96,7 +98,8 @@ export function failover({ there }) {
 
 /** Asks the region that is to be taken over, if this one could not. A browser often reaches both sides of a cut. */
 async function askDirectly(plan) {
-  const status = !plan.events_counted && await farStatus(plan.from).catch(() => undefined);
+  const status = !plan.events_counted
+    && await statusFromPeers({ far: true, region: plan.from }).catch(() => undefined);
   if (!status) return plan;
   return {
     ...plan, from_alive: true, events_counted: status.shards_silent === 0, events_at_risk: Math.max(plan.events_at_risk, status.link.backlog_events),
@@ -109,7 +112,7 @@ function dryRun({ from, from_alive, tenants, events_at_risk, events_counted, sec
     h('p', 'This is a dry run. Nothing has changed yet.'),
     h('dl.facts', fact('Tenants that move', count(tenants)), fact('Events not sent', bounded(events_at_risk, events_counted)), fact('Writes at risk', bound(seconds_at_risk) === Infinity ? 'Any: the lag is unknown' : `The last ${duration(seconds_at_risk)}`)),
     h('p', `Whatever ${title(from)} acknowledged and has not sent will be stranded: undone, and kept in the ledger for you to replay or discard.`),
-    warnings.map((warning, i) => h('p.notice', { class: from_alive && i === 0 ? 'bad' : 'warn' }, prose(`${warning}.`))),
+    warnings.map((warning, i) => h('p.notice', { class: from_alive && i === 0 ? 'bad' : 'warn' }, aboutRegions(`${warning}.`))),
     tenant_names.length > 0 && h('details',
       h('summary', tenant_names.length < tenants ? `The first ${count(tenant_names.length)} of the tenants` : 'Which tenants'),
       h('p.name', { tabindex: 0 }, tenant_names.join(', '))));

@@ -4,7 +4,8 @@ import { chart } from '../lib/chart.js';
 import { other, regions } from '../lib/cluster.js';
 import { h } from '../lib/dom.js';
 import { compact, count, duration, plural, since, title } from '../lib/format.js';
-import { badge, elsewhere, fact, prose, regionName } from '../lib/parts.js';
+import { badge, elsewhere, fact, regionName } from '../lib/parts.js';
+import { aboutRegions, prose } from '../lib/words.js';
 import { nodePanels } from './nodes.js';
 
 export function overview({ cluster }) {
@@ -29,6 +30,7 @@ const ways = {
 
 /** The cluster is judged by the node, in package verdict. The page speaks for itself only when it has no verdict. */
 function judged({ near, verdict, there }) {
+  if (verdict.value) return verdict.value;
   const { problem } = near.status;
   if (problem?.code) {
     return { tone: 'bad', headline: 'This node gives no status.', advice: ['Its region may have lost its lease, or been taken over.'] };
@@ -37,7 +39,7 @@ function judged({ near, verdict, there }) {
     return { tone: 'bad', headline: 'This node does not answer.', advice: ['That says nothing of its region. Any other node has the same console.'] };
   }
   if (verdict.problem) return { tone: 'warn', headline: 'This node gives no verdict.', advice: [verdict.problem.message] };
-  return verdict.value ?? { headline: `Asking ${there}…`, advice: [] };
+  return { headline: `Asking ${there}…`, advice: [] };
 }
 
 function concern(region, verb, text) {
@@ -59,12 +61,13 @@ function concerns(cluster, current) {
   return items.length > 0 && h('ul.concerns', { 'aria-label': 'Needs attention' }, items);
 }
 
-function verdict(cluster) {
+export function verdict(cluster) {
   const { tone, headline, advice, runbook, concerns: current = [] } = judged(cluster);
   const [page, label] = ways[runbook] ?? [];
   return [
     h('header.heading.verdict', { class: tone },
-      h('div', h('h1', prose(headline)), advice.map(line => h('p', prose(line))), tone === 'good' && h('p', 'Nothing needs attention.')),
+      h('div', h('h1', aboutRegions(headline)), advice.map(line => h('p', aboutRegions(line))),
+        tone === 'good' && h('p', 'Nothing needs attention.')),
       page && h('a.button', { href: `#/${page}` }, label)),
     concerns(cluster, current),
   ];
@@ -74,7 +77,6 @@ function region(cluster, name) {
   const { status, nodes, now, far } = cluster.side(name);
   const members = status.fresh && nodes.fresh;
   const known = (value, format) => (value === undefined ? null : format(value));
-  // The link stays during a cut: a browser that can follow it has told a cut from a death.
   const whereabouts = far ? elsewhere(cluster.anotherNode(name), 'Its console', 'a') : 'You are here';
   const facts = [
     fact('Writes/s', known(now?.writes, compact)),
@@ -85,9 +87,22 @@ function region(cluster, name) {
   return h('article.region', { class: name },
     h('header', h('h2', regionName(name)),
       (status.fresh || status.problem) && badge(cluster.stateOf(name)), h('span.aside', whereabouts)),
-    h('p.figure', h('strong', count(cluster.owned(name))), cluster.owned(name) === 1 ? ' tenant owned' : ' tenants owned',
-      (status.fresh ?? cluster.status).shards_silent > 0 && ', in the shards that answer'),
+    ownedBy(cluster, name),
     h('dl.facts', status.problem ? fact('Last heard', status.at ? `${since(status.at)} ago` : 'Not since this page was opened') : facts));
+}
+
+/** Says whose count it is, and what it may lack, unless a serving region has just given it. */
+function ownedBy(cluster, name) {
+  const owned = cluster.owned(name);
+  if (owned === undefined) return h('p.figure', h('strong', '–'), ' tenants owned');
+  const [own, theirs] = [name, other(name)].map(each => cluster.side(each).status.fresh);
+  const counter = own ?? theirs;
+  const doubts = cluster.verdict.value?.taken_over === name ? [] : [
+    !own && `, as ${title(other(name))} knows`,
+    counter.shards_silent > 0 && ', in the shards that answer',
+    counter.state === 'fenced' && !(own && theirs) && ', unless there has been a takeover',
+  ];
+  return h('p.figure', h('strong', count(owned)), owned === 1 ? ' tenant owned' : ' tenants owned', doubts);
 }
 
 function link(cluster) {
@@ -106,7 +121,7 @@ function link(cluster) {
 /** Who owns how much. Tenants away from home are hatched. */
 function shares(cluster) {
   const parts = regions.map(name => {
-    const owned = cluster.owned(name);
+    const owned = cluster.owned(name) ?? 0;
     const away = Math.min(owned, cluster.side(name).status.fresh?.tenants_away ?? 0);
     const segments = [[owned - away, name], [away, `${name} away`]].filter(([tenants]) => tenants > 0);
     return { name, away, segments: name === 'east' ? segments : segments.reverse() };

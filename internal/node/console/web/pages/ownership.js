@@ -3,7 +3,8 @@
 import { get, watch } from '../lib/api.js';
 import { h } from '../lib/dom.js';
 import { bounded, count, moment, plural, title } from '../lib/format.js';
-import { badge, elsewhere, empty, heading, orderButton, panel, prose, regionName, shown, table } from '../lib/parts.js';
+import { badge, elsewhere, empty, heading, orderButton, panel, regionName, shown, table } from '../lib/parts.js';
+import { prose } from '../lib/words.js';
 import { getLosses, lossPanel, span } from './losses.js';
 import { failback, failover, move, progress } from './orders.js';
 
@@ -15,7 +16,7 @@ export function ownership({ cluster, signal }) {
     const [here, there] = [title(cluster.here), title(cluster.there)];
     return [
       heading('Ownership', `These orders are carried out by ${here}.`,
-        cluster.far.status.fresh && elsewhere(cluster.anotherNode(cluster.there), `${there}’s console`)),
+        elsewhere(cluster.anotherNode(cluster.there), `${there}’s console`)),
       lossPanel(losses),
       h('.columns.three', orders(cluster, here, there)),
       panel(`Recent operations in ${here}`, shown(operations, listOperations)),

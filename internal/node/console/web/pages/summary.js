@@ -1,23 +1,24 @@
 // The ledger's open writes, counted by tenant, and the order to replay the clean ones on the servers.
 
-import { getPage, query, watch } from '../lib/api.js';
+import { getPage, query, watch, watchWhileEmpty } from '../lib/api.js';
 import { confirm } from '../lib/dialog.js';
 import { h } from '../lib/dom.js';
 import { count, plural } from '../lib/format.js';
 import { empty, heading, orderButton, pager, shown, table, trouble } from '../lib/parts.js';
 import { follow } from './orders.js';
 
-export function summary({ parameters: { cursor } }) {
-  const page = watch(() => getPage('stranded/summary', { cursor, limit: 25 }));
+export function summary({ parameters: { cursor }, signal }) {
+  const page = watchWhileEmpty(() => getPage('stranded/summary', { cursor, limit: 25 }), signal);
   const row = ({ tenant, open, clean, conflicting, superseded = 0, unjudged = 0 }) => [
     h('a.name.wraps', { href: `#/ledger${query({ tenant })}` }, tenant),
     ...[open, clean, conflicting, superseded, unjudged].map(count),
     orderButton('button.quiet', { onclick: () => replayAll(tenant, page.refresh) }, 'Replay…'),
   ];
   const columns = ['Tenant', '#Open', '#Clean', '#Conflicting', '#Superseded', '#Not judged', 'Clean writes'];
+  const none = cursor ? 'No more after the page before.' : 'No stranded writes are open.';
   const tenants = ({ items, next, complete }) => [
     !complete && h('p.notice.warn', { role: 'status' }, 'The ledger was not complete when this page was read, so more may be open.'),
-    items.length ? h('.panel', table(columns, items.map(row))) : complete && h('.panel', empty('No stranded writes are open.')),
+    items.length ? h('.panel', table(columns, items.map(row))) : complete && h('.panel', empty(none)),
     pager('#/ledger/summary', {}, cursor, next),
   ];
   return () => [

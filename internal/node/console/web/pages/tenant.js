@@ -16,8 +16,7 @@ export function tenant({ cluster, name: spelled, signal }) {
   const mover = known => (known.owner === cluster.here
     ? takesWrites(cluster, known)
       && orderButton('button', { onclick: () => move(cluster, [name]) }, `Move to ${title(cluster.there)}…`)
-    : cluster.far.status.fresh
-      && elsewhere(cluster.anotherNode(known.owner), `Move it from ${title(known.owner)}’s console`));
+    : elsewhere(cluster.anotherNode(known.owner), `Move it from ${title(known.owner)}’s console`));
   const sides = region => (region === cluster.here ? [near, far] : [far, near]);
   const details = ({ history = [], seq }) => [
     h('.columns', regions.map(region => position(cluster, region, ...sides(region)))),

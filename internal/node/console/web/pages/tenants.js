@@ -23,15 +23,38 @@ async function readAll(owner, signal) {
   return all;
 }
 
+// What is ticked lasts until the operator signs out, through searches, filters and visits to other pages.
+const selections = new WeakMap();
+
+/** Unticks the tenants that a list shows to have left this region. */
+function forgetGone(ticked, { items, next, unconfirmed }, here, owner) {
+  const owners = new Map(items.map(each => [each.tenant, each.owner]));
+  const listsAllOurs = !next && !unconfirmed && (!owner || owner === here);
+  for (const name of ticked) {
+    if (owners.has(name) ? owners.get(name) !== here : listsAllOurs) ticked.delete(name);
+  }
+}
+
 export function tenants({ cluster, parameters: { owner = '' }, signal }) {
-  // A long list is read less often, at about a request in two seconds.
-  const all = watch(() => readAll(owner, signal), { everyMs: list => 2000 * Math.max(1, (list?.items.length ?? 0) / 1000), signal });
-  const ticked = new Set();
-  let sought = '', first = 0;
+  if (!selections.has(cluster)) selections.set(cluster, new Set());
+  const ticked = selections.get(cluster);
+  const all = watch(() => readAll(owner, signal), {
+    // A long list is read less often, at about a request in two seconds.
+    everyMs: list => 2000 * Math.max(1, (list?.items.length ?? 0) / 1000),
+    signal,
+    settled: () => all.fresh && !signal.aborted && forgetGone(ticked, all.fresh, cluster.here, owner),
+  });
+  let sought = '', turnedTo = 0;
   const found = () => (all.value?.items ?? []).filter(each => each.tenant.toLowerCase().includes(sought));
-  const onPage = () => found().slice(first, first + pageRows);
+  /** The list may have shrunk since its page was turned. */
+  const firstOf = total => Math.min(turnedTo, Math.max(0, Math.ceil(total / pageRows) - 1) * pageRows);
+  const onPage = () => {
+    const matches = found();
+    const first = firstOf(matches.length);
+    return matches.slice(first, first + pageRows);
+  };
   const movable = () => onPage().filter(each => each.owner === cluster.here).map(each => each.tenant);
-  const chosen = () => movable().filter(name => ticked.has(name));
+  const chosen = () => [...ticked].sort(byName.compare);
 
   const tick = (names, label) => h('input', {
     type: 'checkbox', disabled: names.length === 0, 'aria-label': label, checked: names.length > 0 && names.every(name => ticked.has(name)),
@@ -46,13 +69,14 @@ export function tenants({ cluster, parameters: { owner = '' }, signal }) {
   ];
   const turn = (label, to) => {
     const onclick = () => {
-      first = to;
+      turnedTo = to;
       redraw();
     };
     return h('button', { onclick }, label);
   };
   const list = ({ next }) => {
     const [rows, total] = [onPage(), found().length];
+    const first = firstOf(total);
     return [
       next && h('p.notice.warn', `Only ${count(mostRead)} are listed. For any other, type its whole name and press Enter.`),
       h('section.panel.tenants', rows.length
@@ -66,7 +90,7 @@ export function tenants({ cluster, parameters: { owner = '' }, signal }) {
   };
   const narrow = text => {
     sought = text.toLowerCase();
-    first = 0;
+    turnedTo = 0;
     redraw();
   };
   /** Enter opens the one tenant that is meant. It leaves the list if several may be. */
@@ -75,12 +99,28 @@ export function tenants({ cluster, parameters: { owner = '' }, signal }) {
     const name = names.length === 1 && !all.value.next ? names[0] : text;
     if (names.length < 2 || names.includes(name) || all.value.next) location.hash = `#/tenants/${encodeURIComponent(name)}`;
   };
-  return () => [
-    heading('Tenants', `${count(cluster.status.tenants)} in all, as ${title(cluster.here)} knows them.`,
-      orderButton('button', { onclick: () => move(cluster, chosen()) }, `Move ${chosen().length ? plural(chosen().length, 'tenant') : 'tenants'} to ${title(cluster.there)}…`)),
-    h('.toolbar',
-      search('Find by any part of a name', '', open, narrow),
-      filter('#/tenants', { owner }, 'owner', { '': 'All', east: 'Owned by East', west: 'Owned by West' })),
-    shown(all, list),
-  ];
+  const untickAll = () => {
+    ticked.clear();
+    redraw();
+  };
+  const selection = () => {
+    const unseen = ticked.size - onPage().filter(each => ticked.has(each.tenant)).length;
+    return ticked.size > 0 && [
+      unseen > 0 && h('span.aside', `${count(unseen)} ticked but not shown`),
+      h('button.quiet', { onclick: untickAll }, 'Untick all'),
+    ];
+  };
+  return () => {
+    const { tenants: total, shards_silent: silent } = cluster.status;
+    const toMove = ticked.size ? plural(ticked.size, 'tenant') : 'tenants';
+    return [
+      heading('Tenants', `${silent ? 'At least ' : ''}${count(total)} in all, as ${title(cluster.here)} knows them.`,
+        selection(),
+        orderButton('button', { onclick: () => move(cluster, chosen()) }, `Move ${toMove} to ${title(cluster.there)}…`)),
+      h('.toolbar',
+        search('Find by any part of a name', '', open, narrow),
+        filter('#/tenants', { owner }, 'owner', { '': 'All', east: 'Owned by East', west: 'Owned by West' })),
+      shown(all, list),
+    ];
+  };
 }
