@@ -1,4 +1,4 @@
-// Package knownissue marks the tests that show a bug which is still open. docs/reference/known-issues.md lists those bugs.
+// Package knownissue marks the tests that show a bug which is still open. README.md and docs/reference/known-issues.md list those bugs.
 package knownissue
 
 import (
@@ -34,7 +34,7 @@ func Expect(t *testing.T, bug int, complaint string) {
 	case err == nil && strings.Contains(string(output), "--- SKIP: "+t.Name()+" "):
 		t.Skipf("the test of bug %d does not run on this machine:\n%s", bug, output)
 	case err == nil:
-		t.Fatalf("the test of bug %d passes. If the bug is fixed, remove this mark and its line in docs/reference/known-issues.md", bug)
+		t.Fatalf("the test of bug %d passes. If the bug is fixed, remove this mark and its line in the known issues", bug)
 	case !regexp.MustCompile(complaint).Match(output):
 		t.Fatalf("the test of bug %d fails, but does not say %q:\n%s", bug, complaint, output)
 	}

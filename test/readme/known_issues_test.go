@@ -41,7 +41,8 @@ func expectListed(t *testing.T, function, text string) {
 }
 
 func TestTheKnownIssuesAreTheTestsThatAreExpectedToFail(t *testing.T) {
-	expectListed(t, "Expect", read(t, "docs/reference/known-issues.md"))
+	tested, _, _ := strings.Cut(read(t, "docs/reference/known-issues.md"), "## Without a test")
+	expectListed(t, "Expect", read(t, "README.md")+tested)
 }
 
 func TestThePromisesExceptEachRunThatStands(t *testing.T) {

@@ -45,7 +45,8 @@ func strandedDiscardCommand() *cobra.Command {
 	return resolveCommand(&cobra.Command{
 		Use:   "discard [ID...]",
 		Short: "Close stranded writes without making them",
-		Long: `A discarded write can no longer be replayed. The ledger keeps it, and its documents for at least a day.
+		Long: `A discarded write can no longer be replayed. The ledger keeps it, and its documents for at least a day,
+or a minute on disks that are nearly full.
 Any retry or replay of it that was stranded in its turn is discarded with it.`,
 		Example: "  homeport stranded discard ID\n  homeport stranded discard --tenant acme --prefix cart-",
 	}, func() (reconcile.Action, string) {
