@@ -159,6 +159,8 @@ sketch that we began from, and *the peak* is [benchmarks/workloads/peak.json](..
 - [Serving the fleet](decisions/serving-the-fleet.md): hundreds of quiet processes, with gateways and without
 - [Signing tokens](decisions/signing-tokens.md): a key that travels in the log, and the token that nobody can judge
 - [The console](decisions/the-console.md): showing the other region without needing it, and no framework
+- [The console asks other nodes](decisions/the-console-asks-other-nodes.md): for what its own node cannot say
+- [A node reports that a read is under way](decisions/reports-on-reads.md): a limit on silence, and not on time
 - [Backups from outside](decisions/backups-from-outside.md): a tenant at one moment, with nothing held open for it (*partly superseded*)
 - [A moment that a replica holds](decisions/a-moment-that-a-replica-holds.md): streaming a large, busy tenant, for backups and for the feed
 - [The feed as a source of events](decisions/the-feed-as-events.md): a lag that trusts no date, resets only for what changed, and a day of logs
@@ -280,6 +282,7 @@ The rules and thresholds that are too fine for the manual.
 - [Repairing damage](details/repairing-damage.md): each mechanism, and what each kind of damage leads to
 - [Sharing a node](details/sharing-a-node.md): the gate, the pools of memory, the lobby, and credentials in a fault
 - [Counters and words](details/counters-and-words.md): every number that tells new from old, and the code's own terms
+- [Thresholds](details/thresholds.md): the sizes at which the core changes its ways
 - [The checker](details/the-checker.md): its rules, what each fault excuses, and the fuzz targets
 - [Checking each promise](details/checking-each-promise.md): a test for each id of the checklist
 
@@ -887,6 +890,10 @@ what that cost, which test shows it and who found it.
 - [2357. A large page never crosses a narrow link](bugs/2357-a-large-page-never-crosses-a-narrow-link.md)
 - [2358. One caller's request ended another's](bugs/2358-one-callers-request-ended-anothers.md)
 - [2359. A flood had a gateway refuse its neighbour](bugs/2359-a-flood-had-a-gateway-refuse-its-neighbour.md)
+- [2360. The console's headline flipped when a region had lost two of three nodes](bugs/2360-the-consoles-headline-flipped.md)
+- [2361. A ledger that was opened while empty stayed empty](bugs/2361-an-empty-ledger-stayed-empty.md)
+- [2362. The console rewrote users' keys](bugs/2362-the-console-rewrote-keys.md)
+- [2363. A search dropped the ticked tenants](bugs/2363-a-search-dropped-ticked-tenants.md)
 - [2401. A takeover waited for other shards' index builds](bugs/2401-a-takeover-waited-for-index-builds.md)
 - [2402. A ready unique index took a duplicate after a takeover](bugs/2402-a-ready-index-took-a-duplicate.md)
 - [2403. An index's build outran the link](bugs/2403-a-build-outran-the-link.md)
@@ -919,6 +926,7 @@ what that cost, which test shows it and who found it.
 - [2491. Each unconfirmed read waited for a silent region](bugs/2491-each-unconfirmed-read-waited-for-a-silent-region.md)
 - [2492. A session outgrew its cookie](bugs/2492-a-session-outgrew-its-cookie.md)
 - [2500. A new node resets tenants that have not changed](bugs/2500-a-new-node-resets-unchanged-tenants.md)
+- [2510. The console hid that it could not read the losses](bugs/2510-the-console-hid-that-losses-were-unread.md)
 
 ## Old words and new
 
