@@ -55,7 +55,7 @@ var rows = [][]string{
 	{"core/generation", "core/rota", "core/health", "edit", "alarm/cause"},
 	{"core/shard/ownership", "core/storage", "core/region/placement", "machine", "codec", "frames", "limits", "system/shm", "system/threads"},
 	{"alarm", "core/storage/engine", "proto", "rawjson", "system/userfile", "system/logqueue", "system/usage", "system/quiet", "system/poll"},
-	{"core/storage/durable", "system/osfs", "system/cores", "system/aio"},
+	{"core/storage/durable", "system/osfs", "system/cgroup", "system/cores", "system/aio"},
 	{"vfs", "release", "selfcheck", "system/cpucache"},
 }
 

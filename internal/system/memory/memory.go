@@ -14,6 +14,8 @@ import (
 
 	"github.com/dustin/go-humanize"
 	system "github.com/pbnjay/memory"
+
+	"tidewell.dev/homeport/internal/system/cgroup"
 )
 
 // Bytes is a size that reads and prints as people write it, such as "512MiB". It is a pflag.Value.
@@ -54,7 +56,7 @@ func (b *Bytes) Set(text string) error {
 // of the memory is left to the kernel, whose cache holds the store's records.
 func Share(nodes int) Bytes {
 	const most = 8 << 30
-	total := min(system.TotalMemory(), cgroupLimit("/proc", "/sys/fs/cgroup"))
+	total := min(system.TotalMemory(), cgroup.Usual.Memory())
 	return min(max(Bytes(total/2/uint64(nodes)), LeastBudget), most)
 }
 

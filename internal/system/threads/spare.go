@@ -26,7 +26,7 @@ const (
 var taken atomic.Uint64
 
 // Spare returns how many more cores the process could have used in about the last fifth of a second: the lesser of what
-// its limit leaves, and the idle time of the cores that it may run on. So other processes count, and the kernel, and a
+// its limit or quota leaves, and the idle time of the cores that it may run on. So other processes count, and the kernel, and a
 // virtual machine's host. It is all of [Limit] unless [Govern] runs.
 func Spare() float64 { return max(0, float64(Limit())-math.Float64frombits(taken.Load())) }
 
@@ -45,6 +45,11 @@ type gauge struct {
 	readAt time.Time
 	used   time.Duration
 	cores  map[int]coreTime
+	// quota returns the cgroup's, in cores. Limit will not do, since Go rounds a quota up, and to at least two.
+	quota func() float64
+	// allowed is what quota returned at allowedAt.
+	allowed   float64
+	allowedAt time.Time
 }
 
 // observe takes the processor time that the process has used so far.
@@ -55,13 +60,16 @@ func (g *gauge) observe(now time.Time, used time.Duration) {
 		return
 	}
 	was := *g
-	*g = gauge{now, used, coreTimes()}
+	g.readAt, g.used, g.cores = now, used, coreTimes()
+	if now.Sub(g.allowedAt) >= limitPeriod {
+		g.allowed, g.allowedAt = g.quota(), now
+	}
 	if was.readAt.IsZero() {
 		return
 	}
 	idle, stolen := coresSince(was.cores, g.cores, took)
 	limit := float64(Limit())
-	spare := min(limit-own, idle)
+	spare := min(limit-own, g.allowed-own, idle)
 	weight := min(1, float64(took)/float64(2*sparePeriod))
 	taken.Store(math.Float64bits(limit - (weight*spare + (1-weight)*Spare())))
 	weight = min(0.5, float64(took)/float64(withheldPeriod))

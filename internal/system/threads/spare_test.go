@@ -39,10 +39,21 @@ func TestOnlyTheProcessesOwnCoresAreRead(t *testing.T) {
 
 func TestAProcessAtItsLimitHasNothingToSpare(t *testing.T) {
 	defer taken.Store(0)
-	var g gauge
+	g := gauge{quota: func() float64 { return math.Inf(1) }}
 	began := time.Now()
 	g.observe(began, 0)
 	if g.observe(began.Add(time.Second), time.Duration(Limit())*time.Second); Spare() != 0 {
+		t.Errorf("it has %v cores to spare", Spare())
+	}
+}
+
+func TestAProcessAtItsQuotaHasNothingToSpare(t *testing.T) {
+	defer taken.Store(0)
+	g := gauge{quota: func() float64 { return 0.5 }}
+	began := time.Now()
+	g.observe(began, 0)
+	g.cores = nil // The machine's idle time is then no bound.
+	if g.observe(began.Add(time.Second), time.Second/2); Spare() != 0 {
 		t.Errorf("it has %v cores to spare", Spare())
 	}
 }

@@ -15,6 +15,7 @@ import (
 	"runtime"
 	"time"
 
+	"tidewell.dev/homeport/internal/system/cgroup"
 	"tidewell.dev/homeport/internal/system/usage"
 )
 
@@ -45,7 +46,7 @@ const (
 func Govern(ctx context.Context, least int, resize func(processors int)) {
 	defer func() { runtime.GOMAXPROCS(Limit()) }()
 	g, asked := newGovernor(Limit(), countCores()), time.Now()
-	var slack gauge
+	slack := gauge{quota: cgroup.Usual.Cores}
 	var collector collector
 	for began, spent := time.Now(), usage.CPU(); ctx.Err() == nil; {
 		time.Sleep(period)
