@@ -22,3 +22,4 @@ A read that waits for a quorum or a disk is not reported, so a sick replica cost
 - The feed's pages shared a connection with remote writes, where reports would have queued behind them. They take the reads' line.
 
 **Measured,** in stories. A page of 1 MB at 300 KiB/s crosses once, from nodes with and without a replica. Before, it never arrived.
+On real processes at 50 Mbit/s, a page of 4 MB took 0.8 s. Of twelve at once, eight came within 6 s and four were `overloaded` after 5.1 s. So was a small list of the same tenant and token, which waited behind them.
