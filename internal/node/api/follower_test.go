@@ -20,8 +20,8 @@ func feedOf(bytes int, pages *atomic.Int64) *script {
 	next := strings.Repeat("x", bytes)
 	return &script{serve: func(request *pb.Request, reply func(*pb.Response)) {
 		if request.GetChanges().GetCursor() == "backlog" {
-			pages.Add(1)
 			reply(&pb.Response{Body: &pb.Response_Changes{Changes: &pb.ChangesResponse{Next: next}}})
+			pages.Add(1)
 		}
 	}}
 }
@@ -52,7 +52,10 @@ func TestAPageThatDoesNotFitIsMadeOnceMoreWhenThereIsRoom(t *testing.T) {
 	s.memory.Charge(unread)
 	caller := dialFrames(t, s, tenantToken)
 	caller.send(changesAfter(0, "backlog"))
-	await(func() bool { return s.shortOfRoom.has(unread.Account) })
+	await(func() bool { return pages.Load() == 1 })
+	if !s.shortOfRoom.has(unread.Account) {
+		t.Fatal("a page for which there is no room does not wait")
+	}
 
 	caller.send(changesAfter(1, "backlog"))
 	if refusal := caller.answers(t, 1)[1].GetError(); refusal.GetCode() != pb.Code_CODE_OVERLOADED || pages.Load() != 1 {
