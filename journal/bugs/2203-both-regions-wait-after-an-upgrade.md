@@ -6,7 +6,8 @@
 
 The simulator expects a new history after a word for the disks that comes while a machine is missing, but not after a word for the region. With both counted, the seed passes on a0370cc6.
 
-**Fix.** None. The seed's timing has since changed, and it passes as it is. We did not widen the simulator's excuse, since no seed now needs that. So a rare fresh seed may fail in this way again: look for `vouch region` beside a node that is cut off.
+**Fix.** The simulator counts a word for the region too, but only if a machine is missing at the moment when it comes, as the product does. It excuses only the need of an operator, and no loss or answer.
+We first left the simulator alone, since a change of timing had made the seed pass. The next change made it fail again.
 
 **Test.** The seed is kept.
 

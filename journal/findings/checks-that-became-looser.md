@@ -88,3 +88,5 @@ It also read the other changes to tests after `09e76b8f`.
 | Schemathesis lets `getRecords`, `queryIndex` and `listCredentials` answer 400 to what their schemas allow | Right, since no schema knows which tokens and cursors are real. But a wrong 400 for any other parameter of those three would pass too |
 | The recorder keeps the outcome of a refused order | Right. An order of unknown outcome may have been applied, and a refusal that names no outcome is now a surprise |
 | Some twenty planted bugs have new catchers (`c8610486`) | No test was removed. Most are now caught by a test of one package, so no whole cluster shows that those rules are needed |
+
+A run may need an operator after `vouch region` has come while a machine was missing and another had restarted, as it already might after `vouch disks` ([2203](../bugs/2203-both-regions-wait-after-an-upgrade.md)).

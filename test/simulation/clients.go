@@ -81,8 +81,11 @@ func (c *clients) sendNode(p *process, request *pb.Request, done func(*history.C
 	if word := request.GetVouch(); word != nil && word.UnixMs == 0 {
 		word.UnixMs = c.r.date().UnixMilli()
 	}
-	if request.GetVouch().GetFor() == "disks" {
+	switch request.GetVouch().GetFor() {
+	case "disks":
 		c.r.noteWordForDisks(p)
+	case "region":
+		c.r.noteWord(p)
 	}
 	call := &history.Call{Start: c.r.world.Now(), End: c.r.world.Now(), Region: p.region(), Node: p.label, Request: request}
 	if request.GetStatus() != nil {

@@ -30,7 +30,7 @@ type upsets struct {
 	logDamaged bool
 	// vouchedUntil is when the last word for the disks that it was sent ends.
 	vouchedUntil time.Duration
-	// vouched says that a machine was missing while such a word held, so that a group may have gone on without it.
+	// vouched says that a machine was missing while such a word held, or when one for the region came, so that a group may have gone on without it.
 	vouched bool
 	// missedAMachine says that another machine of its region was paused or out of reach, as it restarted or while it was doubted.
 	missedAMachine bool
@@ -109,8 +109,13 @@ func (r *run) noteReplicas(p *process, replicas []replica.ReplicaReport) {
 }
 
 func (r *run) noteWordForDisks(p *process) {
+	p.sinceRest.vouchedUntil = r.world.Now() + disksWordLasts
+	r.noteWord(p)
+}
+
+// noteWord sees a word for the disks or the region. Either ends a restarted group's wait for a machine that is missing now.
+func (r *run) noteWord(p *process) {
 	u := &p.sinceRest
-	u.vouchedUntil = r.world.Now() + disksWordLasts
 	u.vouched = u.vouched || !r.allPresent(p.region()) || r.world.Now() < u.unheardUntil
 }
 
