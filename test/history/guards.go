@@ -146,8 +146,8 @@ func (r remakes) doubt(o outcome, ops []*pb.Op) outcome {
 	return o
 }
 
-// replayed returns the remakes of the items that have been made again. It doubts clients' retries, and the replays that
-// it cannot place on the trunk.
+// replayed returns the remakes of the items that have been made again. It doubts the other closed items, and the
+// replays that it cannot place on the trunk.
 func (k stockKeeper) replayed() remakes {
 	made := remakes{doubted: map[string]bool{}, addedTo: map[string]bool{}, faithful: map[string]remake{}}
 	replays := map[*pb.StrandedWrite]bool{}
@@ -162,8 +162,7 @@ func (k stockKeeper) replayed() remakes {
 	}
 	for _, item := range slices.Concat(k.ledger, k.requests) {
 		switch {
-		case item.State == pb.StrandedState_STRANDED_STATE_OPEN, item.State == pb.StrandedState_STRANDED_STATE_DISCARDED:
-		case replays[item]:
+		case item.State == pb.StrandedState_STRANDED_STATE_OPEN || replays[item]:
 		case len(item.Asked) > 0:
 			made.doubtAll(item.Asked)
 		default:
@@ -172,6 +171,11 @@ func (k stockKeeper) replayed() remakes {
 	}
 	for _, m := range placed {
 		k.note(made, m, func(key string) (version, bool) { return k.trunk.at(key, m.by.seq-1) })
+	}
+	for key, m := range made.faithful { // A later write may hide what the replay was made over.
+		if last, _ := k.trunk.at(key, k.trunk.end()); last.write != m.by {
+			made.doubtAll(slices.DeleteFunc(slices.Clone(k.asked(m.of)), func(op *pb.Op) bool { return op.Key != key }))
+		}
 	}
 	return made
 }
@@ -237,6 +241,8 @@ func (k stockKeeper) outlooks() map[*write]outlook {
 		if known && o.inTurn == pass {
 			k.note(madeInTurn, remake{w, w}, inTurn)
 			k.force(w, inTurn, forced)
+		} else {
+			madeInTurn.doubtAll(k.asked(w))
 		}
 	}
 	return outlooks

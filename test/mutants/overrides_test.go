@@ -5,7 +5,10 @@ const (
 	unmarkedRules = "shard/rules/ledger_overrides_unmarked.go"
 )
 
-var smallHistories = inShard("TestNoOrderIsRestockedTwice")
+var (
+	smallHistories   = inShard("TestNoOrderIsRestockedTwice")
+	retriedHistories = inShard("TestNoRetryLetsAnOrderBeRestockedTwice")
+)
 
 // overrideMutants are in the rule that a replay never makes a guard true again.
 var overrideMutants = []mutant{
@@ -28,8 +31,11 @@ var overrideMutants = []mutant{
 		overrideRules, "if guardsAdd {", "if guardsAdd && false {",
 		catcher{ledgerStories, "TestALaterBranchReopensNoOrderWithoutForce"}),
 	oneEdit("overrides: trust a retry",
-		unmarkedRules, "if len(remade) == 0 ||", "if j.replayedAt(seq) == nil ||",
-		catcher{ledgerStories, "TestARetriedMergeMeetsNoIfOfALaterRestock"}),
+		unmarkedRules, "if len(remade) == 0 ||", "if j.replayedAt(seq) == nil ||", retriedHistories),
+	oneEdit("overrides: trust a retry that a later write hides",
+		unmarkedRules, "if foreign > j.fork && ", "if foreign > j.fork && false && ", retriedHistories),
+	oneEdit("overrides: trust the replay of a stranded retry",
+		unmarkedRules, "return j.isLaterAttempt(r, remade)", "return false", retriedHistories),
 	oneEdit("overrides: trust a replay from before the upgrade was finished",
 		unmarkedRules, "return item.Beneath.GetOverridesMarked()", "return item.Beneath != nil", smallHistories),
 	oneEdit("overrides: propose a replay that was screened before another",

@@ -174,7 +174,7 @@ type placeInOrder struct{ epoch, seq uint64 }
 func (h orderHistory) act(l *lone, branch int, s shelf, etag string) (places []placeInOrder) {
 	seen, does := sight{etag, "open"}, h.branches[branch]
 	if does.prepares {
-		made := l.makeAs("shop", h.preparing.ops(s, seen)...)
+		made := l.makeUnder(fmt.Sprint(s, "/", branch), h.preparing.ops(s, seen)...)
 		seen = sight{made.Etag, h.preparing.status}
 		places = append(places, placeInOrder{made.Epoch, made.Seq})
 	}
@@ -190,18 +190,22 @@ func (h orderHistory) act(l *lone, branch int, s shelf, etag string) (places []p
 		}
 		ops = slices.Insert(ops, 0, h.preparing.undoing(s))
 	}
-	made := l.makeAs("shop", ops...)
+	made := l.makeUnder("", ops...)
 	return append(places, placeInOrder{made.Epoch, made.Seq})
 }
 
-// makeAs is make for a caller with a name, as every caller of a node has.
-func (l *lone) makeAs(caller string, ops ...*pb.Op) (made *pb.CommitResponse) {
-	l.t.Helper()
-	commit := l.Compress(&pb.CommitRequest{Tenant: "acme", Ops: ops})
-	commit.By = caller
-	var response *pb.Response
+// askUnder is ask for a caller with a name, as every caller of a node has.
+func (l *lone) askUnder(idempotencyKey string, ops ...*pb.Op) (response *pb.Response) {
+	commit := l.Compress(&pb.CommitRequest{Tenant: "acme", IdempotencyKey: pb.NilIfEmpty(idempotencyKey), Ops: ops})
+	commit.By = "shop"
 	l.ProposeCommit(commit, func(r Result) { response = r.Response })
 	l.world.RunUntil(time.Second, func() bool { return response != nil })
+	return response
+}
+
+func (l *lone) makeUnder(idempotencyKey string, ops ...*pb.Op) *pb.CommitResponse {
+	l.t.Helper()
+	response := l.askUnder(idempotencyKey, ops...)
 	if response.GetCommit() == nil {
 		l.t.Fatalf("%v was answered %v", ops, response)
 	}

@@ -41,7 +41,7 @@ func (o shopOrder) becomes(status string) *pb.Op {
 }
 
 func (s *till) commit(purpose string, ops ...*pb.Op) {
-	s.makeAs("till", ops...)
+	s.makeUnder("", ops...)
 	s.made = append(s.made, purpose)
 }
 

@@ -23,18 +23,23 @@ var RecordsBase = FieldMark{edit.Root, markBase}
 // followsUnmade reports whether the item's edits of a record came after a stranded write that has not been made again,
 // and that put the record or left one of these marks.
 func (j Judging) followsUnmade(key string, minded []FieldMark) bool {
-	w := j.item.Write
 	return slices.ContainsFunc(append(minded, RecordsBase), func(m FieldMark) bool {
-		var last keyspace.WritePlace
-		name := m.Name(w.Tenant, key)
-		start := j.StrandedMark(w.Tenant, name, keyspace.WritePlace{Epoch: w.Epoch, Seq: w.Seq - 1})
-		j.Scan(start, j.StrandedMark(w.Tenant, name, keyspace.WritePlace{}), func(key, _ []byte) bool {
-			last.Epoch = ^binary.BigEndian.Uint64(key[len(key)-16:])
-			last.Seq = ^binary.BigEndian.Uint64(key[len(key)-8:])
-			return false
-		})
+		last := j.lastListed(key, m)
 		return last.Seq > j.fork && j.isUnmadeInBranch(last)
 	})
+}
+
+// lastListed returns the last stranded write before the item that is listed under a mark of a record, or zero.
+func (j Judging) lastListed(key string, m FieldMark) (last keyspace.WritePlace) {
+	w := j.item.Write
+	name := m.Name(w.Tenant, key)
+	start := j.StrandedMark(w.Tenant, name, keyspace.WritePlace{Epoch: w.Epoch, Seq: w.Seq - 1})
+	j.Scan(start, j.StrandedMark(w.Tenant, name, keyspace.WritePlace{}), func(key, _ []byte) bool {
+		last.Epoch = ^binary.BigEndian.Uint64(key[len(key)-16:])
+		last.Seq = ^binary.BigEndian.Uint64(key[len(key)-8:])
+		return false
+	})
+	return last
 }
 
 func (j Judging) isUnmadeInBranch(p keyspace.WritePlace) (unmade bool) {
