@@ -19,7 +19,7 @@ var progressMutants = []mutant{
 		"raft/replica/health.go", "g.elector.stepDownIfStuck()", "_ = g", makesNoProgress),
 	oneEdit("progress: blame each node in turn for a bad network",
 		"health/judge.go", " && !allSlow(j.peers)", "",
-		healthStory("TestANetworkThatLosesEveryNodesPacketsLetsLeadershipRest")),
+		catcher{"internal/core/health", "TestWhoseCommitsAreOverdue"}),
 	oneEdit("progress: excuse a successor for ever",
 		"health/burden.go", "b.left -= elapsed", "", catcher{"internal/core/health", "TestAnExcuseIsNeverRenewed"}),
 	oneEdit("progress: let a leader send nothing",

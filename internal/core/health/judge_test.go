@@ -155,12 +155,14 @@ func TestWhoseCommitsAreOverdue(t *testing.T) {
 		answerTime time.Duration
 		want       Verdict
 	}{
-		"nothing explains them":       {owed: Owed{Committing: 200 * ms}, want: Verdict{Hung: true, Sick: true}},
-		"its peer's disk does":        {owed: Owed{Committing: 200 * ms}, peer: unevenDisk},
-		"a queue does":                {owed: Owed{Committing: time.Second}, answerTime: time.Second},
-		"their size does":             {owed: Owed{Committing: 200 * ms, Bytes: 1 << 20}},
-		"its peer led no better":      {owed: Owed{Committing: 200 * ms}, peerIsSlow: true},
-		"even so, it commits nothing": {owed: Owed{Committing: stalledAfter}, peerIsSlow: true, want: Verdict{Hung: true}},
+		"nothing explains them":  {owed: Owed{Committing: 200 * ms}, want: Verdict{Hung: true, Sick: true}},
+		"its peer's disk does":   {owed: Owed{Committing: 200 * ms}, peer: unevenDisk},
+		"a queue does":           {owed: Owed{Committing: time.Second}, answerTime: time.Second},
+		"their size does":        {owed: Owed{Committing: 200 * ms, Bytes: 1 << 20}},
+		"its peer led no better": {owed: Owed{Committing: 200 * ms}, peerIsSlow: true},
+		"even so, it commits nothing": {
+			owed: Owed{Committing: stalledAfter}, peerIsSlow: true, want: Verdict{Hung: true},
+		},
 	} {
 		n := beside(cmp.Or(test.peer, quickDisk))
 		n.Leads = true

@@ -8,8 +8,8 @@ import (
 )
 
 // Timing calls finds only the faults that somebody thought of. So a node is also judged by the outcome: whether the
-// entries that it was given get committed, applied and sent. An entry counts against the node only while its peers stand
-// ready and have nothing to do, since overload holds up all of a cell.
+// entries that it was given get committed, applied and sent. An entry counts against the node only while its peers
+// stand ready and have nothing to do, since overload holds up all of a cell.
 const (
 	// stalledAfter is how long an entry may wait on this node alone, before the node is Hung whatever the reason.
 	stalledAfter = limits.StaleAfter
@@ -40,7 +40,8 @@ type Owed struct {
 
 // progress decides whether a node gets its entries through.
 type progress struct {
-	// These are the longest of this period. The first covers sending, and the second leaves out what the entries' size accounts for.
+	// These are the longest of this period. The first covers sending, and the second leaves out what the entries' size
+	// accounts for.
 	applying, committing time.Duration
 	// overdueFor rises with each period in which a commit is overdue, and falls slowly with each other.
 	overdueFor time.Duration
@@ -82,7 +83,8 @@ func (p *progress) review(elapsed time.Duration, own Waits, peers []Peer) (unapp
 	stalled := overdue && committing >= stalledAfter
 	if stalled || p.overdueFor == sickAfter {
 		p.distrust.extend(shortestDistrust, longestDistrust, shortestDistrust)
-		// If every node has led as badly, the fault is the network's, and to go on changing leaders would only add to it.
+		// If every node has led as badly, the fault is the network's, and to go on changing leaders would only add to
+		// it.
 		uncommitted = stalled || !allSlow(peers)
 	}
 	return applying >= stalledAfter, uncommitted
@@ -90,8 +92,8 @@ func (p *progress) review(elapsed time.Duration, own Waits, peers []Peer) (unapp
 
 func (p *progress) distrusted() bool { return p.distrust.resting() }
 
-// commitTime returns the longest that a commit should take, by the waits that the nodes have timed. A leader's own round
-// trips are left out, since they are what is in question.
+// commitTime returns the longest that a commit should take, by the waits that the nodes have timed. A leader's own
+// round trips are left out, since they are what is in question.
 func commitTime(own Waits, peers []Peer) time.Duration {
 	longest := func(c Cause) time.Duration { return max(own[c].Longest, slowestOf(peers, c).Longest) }
 	return longest(Loop) + longest(Disk) + slowestOf(peers, Network).Longest

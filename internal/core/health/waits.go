@@ -30,11 +30,13 @@ func (c Cause) String() string {
 	case Loop:
 		return "gets far less time to run than the other nodes of its cell; check its processor and memory"
 	case Network:
-		return "gets its messages through far later than the other nodes of its cell; check its network, with large packets too"
+		return "gets its messages through far later than the other nodes of its cell; " +
+			"check its network, with large packets too"
 	case Disk:
 		return "syncs far more slowly than the other nodes of its cell; check its disk"
 	case Lag:
-		return "applies or passes on writes far later than the other nodes of its cell; check its disk, memory and network"
+		return "applies or passes on writes far later than the other nodes of its cell; " +
+			"check its disk, memory and network"
 	case Undialable:
 		return "cannot be dialled at its peer address; check its `peer` setting and the firewall"
 	}

@@ -135,7 +135,8 @@ func (m *Machine) Throttle(runs, period time.Duration) (end func()) {
 // HangDisk holds back all work that is given to Go from now on, until FreeDisk. The loop runs on.
 func (m *Machine) HangDisk() { m.hung = true }
 
-// HangWork is for the work that runs now, off the loop. It does not return until FreeDisk, while all other work goes on.
+// HangWork is for the work that runs now, off the loop. It does not return until FreeDisk, while all other work goes
+// on.
 func (m *Machine) HangWork() { m.workHangs = m.working }
 
 // FreeDisk lets the work that hangs go on.

@@ -154,12 +154,14 @@ func TestADrainEndsWithoutTheNodeThatIsLeaving(t *testing.T) {
 	change(c, "drain", drained)
 	c.Run(15 * time.Second)
 	Equal(c, "the shards that lack a replica", shortShards(c, drained), 0)
-	nodes := c.Must(East, &pb.Request{Body: &pb.Request_ListNodes{ListNodes: &pb.ListNodesRequest{}}}).GetListNodes().Items
+	list := &pb.Request{Body: &pb.Request_ListNodes{ListNodes: &pb.ListNodesRequest{}}}
+	nodes := c.Must(East, list).GetListNodes().Items
 	isDrained := func(n *pb.Node) bool { return n.Name == drained.Name && n.State == "drained" }
 	Equal(c, "that it is drained", slices.ContainsFunc(nodes, isDrained), true)
 }
 
-// slowlyReplace has a node's replicas copied to the others of a region of four, and returns those that were ever unready.
+// slowlyReplace has a node's replicas copied to the others of a region of four, and returns those that were ever
+// unready.
 func slowlyReplace(c *Cluster, leaving *Node, how string) (unready []*Node) {
 	c.SlowTopic(East, machine.TopicSnapshot, time.Second)
 	change(c, how, leaving)

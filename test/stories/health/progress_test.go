@@ -10,8 +10,10 @@ import (
 
 	"tidewell.dev/homeport/internal/alarm"
 	"tidewell.dev/homeport/internal/core"
+	"tidewell.dev/homeport/internal/core/raft/replica"
 	"tidewell.dev/homeport/internal/machine"
 	pb "tidewell.dev/homeport/proto/homeportv1"
+	"tidewell.dev/homeport/test/knownissue"
 	. "tidewell.dev/homeport/test/stories"
 )
 
@@ -71,8 +73,9 @@ func writeLarge(c *Cluster, at *Node, d time.Duration) (acknowledged int) {
 }
 
 func TestALeaderThatMakesNoProgressIsReplacedWithinTenSecondsAndNamed(t *testing.T) {
+	levels := map[string]func(*core.Config){"": func(*core.Config) {}, ", before the upgrade": AtPreviousLevel}
 	for name, obstruct := range obstacles {
-		for level, begin := range map[string]func(*core.Config){"": func(*core.Config) {}, ", before the upgrade": AtPreviousLevel} {
+		for level, begin := range levels {
 			t.Run(name+level, func(t *testing.T) {
 				c := NewCluster(t, begin)
 				sick, follower, _ := c.WithAFollower()
@@ -199,4 +202,26 @@ func TestARegionWhoseDisksAreOnlySlowIsNotTakenOver(t *testing.T) {
 	other.Machine.Slowness = 2 * time.Second
 	shop(c, 30*time.Second, asAClient(c))
 	Equal(c, "the number of takeovers", len(c.Takeovers(West)), 0)
+}
+
+func TestALeaderThatCannotCommitGivesWayToItsOnlyFollower(t *testing.T) {
+	knownissue.Expect(t, 2470, "that it leads is true")
+	c := NewCluster(t, WithOneLog)
+	sick, follower, other := c.WithAFollower()
+	other.Kill()
+	obstacles["large packets are lost"](c, func(p machine.Peer) bool { return p == sick.Peer })
+	writeLarge(c, follower, 15*time.Second)
+	Equal(c, "that it leads", leads(sick), false)
+}
+
+func TestACellThatCanCommitNothingIsTakenOver(t *testing.T) {
+	knownissue.Expect(t, 2471, "the owner is .*EAST")
+	c := NewClusterOf(t, 6)
+	tenant := TenantApartFrom(c, East, NodesHolding(c, East, replica.DirectoryGroup))
+	c.Create(tenant, East)
+	for _, n := range NodesHolding(c, East, replica.GroupID(pb.ShardOf(tenant, c.Config.Shards))) {
+		n.Machine.HangDisk()
+	}
+	c.Run(30 * time.Second)
+	Equal(c, "the owner", c.Tenant(West, tenant).GetOwner(), West)
 }

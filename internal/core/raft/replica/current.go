@@ -263,7 +263,8 @@ func (pv *prover) watchCommits() {
 }
 
 // testDirectory runs once a second. The directory commits little, so nothing would show that it has become unable to.
-// While most of its voters are Hung its leader therefore appends an empty entry, and is Stalled if that is not committed.
+// While most of its voters are Hung its leader therefore appends an empty entry, and is Stalled if that is not
+// committed.
 func (h *Host) testDirectory() {
 	g := h.groups[DirectoryGroup]
 	if g == nil || g.lead == nil || !g.status.Leading || g.log.head.Commit < g.log.last().index {

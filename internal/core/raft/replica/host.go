@@ -52,7 +52,8 @@ type Config struct {
 	Handicap func(GroupID) uint32
 	// NeedsSteadyLead, if set, reports whether this is a bad moment for a handover that can wait.
 	NeedsSteadyLead func() bool
-	// SendingHeldUpFor, if set, returns how long this node has kept the other region waiting for one piece of what it owes.
+	// SendingHeldUpFor, if set, returns how long this node has kept the other region waiting for one piece of what it
+	// owes.
 	SendingHeldUpFor func() time.Duration
 	// ReadsQueue, if set, reports whether clients' reads keep waiting for their turns on this node.
 	ReadsQueue func() bool

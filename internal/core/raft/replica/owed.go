@@ -36,8 +36,8 @@ func (g *Group) addOwed(owed *health.Owed) {
 	}
 }
 
-// rollOpenFor returns how long every follower has left a roll call unanswered. One goes the way of entries, so it stands
-// in for those that never reach the leader, or whose writers are still waiting for an earlier answer.
+// rollOpenFor returns how long every follower has left a roll call unanswered. One goes the way of entries, so it
+// stands in for those that never reach the leader, or whose writers are still waiting for an earlier answer.
 func (rep *replicator) rollOpenFor() time.Duration {
 	var open []time.Duration
 	for _, node := range rep.others() {

@@ -62,7 +62,8 @@ func (p *peer) callRoll(question *replicapb.RollCall) {
 		p.askedAt = asked
 	}
 	p.Ask()
-	h.rollCalls.Ask(p.Address(), question, asked.Add(time.Duration(peers.CloggedAfter)*tick), func(a *replicapb.RollAnswer) {
+	deadline := asked.Add(time.Duration(peers.CloggedAfter) * tick)
+	h.rollCalls.Ask(p.Address(), question, deadline, func(a *replicapb.RollAnswer) {
 		if a != nil && !h.closed {
 			p.Answered()
 			h.judge.Answered(h.m.Now().Sub(asked))

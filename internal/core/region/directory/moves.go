@@ -154,8 +154,8 @@ func (st *controller) step(g *group, target []string, repairing bool, busy copyi
 	return append(staying, coming)
 }
 
-// settledFor reports whether a group's last change is complete, and its replicas have caught up. Nothing waits for a node
-// that is being drained, since its disk may be the reason for that.
+// settledFor reports whether a group's last change is complete, and its replicas have caught up. Nothing waits for a
+// node that is being drained, since its disk may be the reason for that.
 func (st *controller) settledFor(g *group, leaving []string) bool {
 	seen := st.sighting(g.Id).replica
 	behind := func(name string) bool { return !st.hasReady(name, g.Id) }

@@ -102,8 +102,8 @@ func (l Length) Lost(directorySilent, nodesSilent time.Duration) bool {
 // not count, since it may itself have been away.
 func (l Length) Steady() time.Duration { return l.Silence() / 2 }
 
-// Woken is how long after such a break, or a sleep of its own, either judge of a silence waits for the suspect region to
-// be heard again. What it had heard before the break still counts, or a judge that often stalls would never decide.
+// Woken is how long after such a break, or a sleep of its own, either judge of a silence waits for the suspect region
+// to be heard again. What it had heard before the break still counts, or a judge that often stalls would never decide.
 func (l Length) Woken() time.Duration { return 3*l.beat() + limits.RoundTrip }
 
 // Gap is how long without a message counts as a break in contact.

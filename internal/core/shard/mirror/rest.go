@@ -93,8 +93,8 @@ func (mr *Mirror) LedOrRestless() (replicas []*shard.Shard, abridged bool) {
 	return replicas, len(replicas) < len(mr.replicas)
 }
 
-// BeganProposing ends a shard's rest. Its listing would go on saying that nothing has been written, though the followers
-// may show a write that the leader has yet to apply.
+// BeganProposing ends a shard's rest. Its listing would go on saying that nothing has been written, though the
+// followers may show a write that the leader has yet to apply.
 func (mr *Mirror) BeganProposing(sh *shard.Shard) { mr.replicas[sh.ID].stir() }
 
 // stir has the replica looked at in the next heartbeat.
