@@ -916,16 +916,22 @@ what that cost, which test shows it and who found it.
 - [2420. An abandoned log left a gap in a current archive](bugs/2420-an-abandoned-log-left-a-gap-in-a-current-archive.md)
 - [2421. Python's new transport spun under gevent](bugs/2421-python-spun-under-gevent.md)
 - [2422. The clients waited for a dead region's names](bugs/2422-clients-waited-for-a-dead-regions-names.md)
+- [2423. Half of a surrogate pair in a path named another member](bugs/2423-half-a-surrogate-in-a-path.md)
 - [2450. A definition that only lost disks had does not return with them](bugs/2450-a-lost-definition-does-not-return.md)
 - [2451. Until an upgrade is finished, indexes have the faults of 0.4.0](bugs/2451-indexes-before-the-upgrade-is-finished.md)
 - [2452. Expiry goes on after a restart on old disks](bugs/2452-expiry-after-a-restart-on-old-disks.md)
 - [2460. A later branch reopened an order whose goods were restocked](bugs/2460-a-later-branch-reopened-an-order.md)
 - [2461. A verdict of `quota` hid a stranded replay's conflict](bugs/2461-a-quota-hid-a-conflict.md)
+- [2463. A retry that was hidden, or stranded, met a guard](bugs/2463-a-hidden-retry-met-a-guard.md)
+- [2470. A leader with one follower stays](bugs/2470-a-leader-with-one-follower-stays.md)
+- [2471. Hung disks that keep the lease](bugs/2471-hung-disks-that-keep-the-lease.md)
 - [2480. Damaged last files passed for the archive's end](bugs/2480-damaged-last-files-passed-for-the-end.md)
 - [2490. A frozen client could make a write twice](bugs/2490-a-frozen-client-could-make-a-write-twice.md)
 - [2491. Each unconfirmed read waited for a silent region](bugs/2491-each-unconfirmed-read-waited-for-a-silent-region.md)
 - [2492. A session outgrew its cookie](bugs/2492-a-session-outgrew-its-cookie.md)
 - [2500. A new node resets tenants that have not changed](bugs/2500-a-new-node-resets-unchanged-tenants.md)
+- [2501. A quota of one core counts as two](bugs/2501-a-quota-of-one-core-counts-as-two.md)
+- [2502. A node may dump its core](bugs/2502-a-node-may-dump-its-core.md)
 - [2510. The console hid that it could not read the losses](bugs/2510-the-console-hid-that-losses-were-unread.md)
 
 ## Old words and new

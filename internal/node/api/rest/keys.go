@@ -10,16 +10,16 @@ import (
 	"tidewell.dev/homeport/internal/node/api/validate"
 )
 
-// keyText is a key in a body. Package json would turn bad UTF-8, or half of a surrogate pair, into U+FFFD. Two keys
-// would then name one record.
-type keyText string
+// exactText is a key or a path in a body. Package json would turn bad UTF-8, or half of a surrogate pair, into U+FFFD.
+// Two keys would then name one record, and two paths one member.
+type exactText string
 
-func (k *keyText) UnmarshalJSON(value []byte) error {
+func (k *exactText) UnmarshalJSON(value []byte) error {
 	text, err := jsontext.AppendUnquote(nil, value)
 	if err != nil {
-		return validate.Invalid("a key must be a JSON string of whole UTF-8 characters, and %.50q is not", value)
+		return validate.Invalid("a key or path must be a JSON string of whole UTF-8 characters, and %.50q is not", value)
 	}
-	*k = keyText(text)
+	*k = exactText(text)
 	return nil
 }
 

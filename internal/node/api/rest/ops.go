@@ -23,16 +23,16 @@ func (o *ops) decode(decoder *json.Decoder) (err error) {
 
 // op is one operation of a commit. It names its key under its verb, but a next names its sequence there.
 type op struct {
-	Put    *keyText `json:"put,omitempty"`
-	Delete *keyText `json:"delete,omitempty"`
-	Add    *keyText `json:"add,omitempty"`
-	Merge  *keyText `json:"merge,omitempty"`
-	Check  *keyText `json:"check,omitempty"`
-	Next   *keyText `json:"next,omitempty"`
-	Into   *keyText `json:"into,omitempty"`
+	Put    *exactText `json:"put,omitempty"`
+	Delete *exactText `json:"delete,omitempty"`
+	Add    *exactText `json:"add,omitempty"`
+	Merge  *exactText `json:"merge,omitempty"`
+	Check  *exactText `json:"check,omitempty"`
+	Next   *exactText `json:"next,omitempty"`
+	Into   *exactText `json:"into,omitempty"`
 
 	Value json.RawMessage `json:"value,omitempty"`
-	Path  *string         `json:"path,omitempty"`
+	Path  *exactText      `json:"path,omitempty"`
 	By    json.RawMessage `json:"by,omitempty"`
 	Min   json.RawMessage `json:"min,omitempty"`
 	Max   json.RawMessage `json:"max,omitempty"`
@@ -118,7 +118,7 @@ func (in *input) operation(i int, o *op) *pb.Op {
 		If: o.If, IfMatch: pb.NilIfEmpty(unquoteETag(string(o.IfMatch))), IfAbsent: o.IfNoneMatch != "",
 	}
 	verbs := 0
-	for _, key := range []*keyText{o.Put, o.Delete, o.Add, o.Merge, o.Check} {
+	for _, key := range []*exactText{o.Put, o.Delete, o.Add, o.Merge, o.Check} {
 		if key != nil {
 			translated.Key = string(*key)
 			verbs++
@@ -143,12 +143,12 @@ func (in *input) operation(i int, o *op) *pb.Op {
 			in.refuse(validate.Invalid(`operation %d: to set a member, a next needs a key in "into", and a "path"`, i))
 			break
 		}
-		translated.Key, translated.Next.Path = string(*o.Into), *o.Path
+		translated.Key, translated.Next.Path = string(*o.Into), string(*o.Path)
 	case o.Add != nil && (o.Path == nil || o.By == nil):
 		in.refuse(validate.Invalid(`operation %d: an add needs "path" and "by"`, i))
 	case o.Add != nil:
 		translated.Add = &pb.Add{
-			Path: *o.Path, By: *in.integer(i, "by", o.By), Min: in.integer(i, "min", o.Min),
+			Path: string(*o.Path), By: *in.integer(i, "by", o.By), Min: in.integer(i, "min", o.Min),
 			Max: in.integer(i, "max", o.Max),
 		}
 	}

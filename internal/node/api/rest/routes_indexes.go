@@ -67,10 +67,10 @@ func indexRoutes() []*route {
 }
 
 type indexDefinition struct {
-	Prefix keyText  `json:"prefix,omitempty" maxLength:"256"`
-	Fields []string `json:"fields" nullable:"false" minItems:"1" maxItems:"4" uniqueItems:"true"`
-	Unique flag     `json:"unique,omitempty"`
-	Expire flag     `json:"expire,omitempty" doc:"With one field: its numbers are Unix seconds, and each record is deleted within a minute after its time."`
+	Prefix exactText   `json:"prefix,omitempty" maxLength:"256"`
+	Fields []exactText `json:"fields" nullable:"false" minItems:"1" maxItems:"4" uniqueItems:"true"`
+	Unique flag        `json:"unique,omitempty"`
+	Expire flag        `json:"expire,omitempty" doc:"With one field: its numbers are Unix seconds, and each record is deleted within a minute after its time."`
 }
 
 func (indexDefinition) TransformSchema(_ huma.Registry, s *huma.Schema) *huma.Schema {
@@ -82,7 +82,11 @@ func (indexDefinition) TransformSchema(_ huma.Registry, s *huma.Schema) *huma.Sc
 }
 
 func (d indexDefinition) message() *pb.IndexDefinition {
-	return &pb.IndexDefinition{Prefix: string(d.Prefix), Fields: d.Fields, Unique: bool(d.Unique), Expire: bool(d.Expire)}
+	definition := &pb.IndexDefinition{Prefix: string(d.Prefix), Unique: bool(d.Unique), Expire: bool(d.Expire)}
+	for _, field := range d.Fields {
+		definition.Fields = append(definition.Fields, string(field))
+	}
+	return definition
 }
 
 // namedIndexes is an object of definitions. It is no map, which would drop one of two that have the same name.

@@ -55,7 +55,7 @@ func (keyNames) TransformSchema(_ huma.Registry, s *huma.Schema) *huma.Schema {
 }
 
 func (k *keyNames) decode(decoder *json.Decoder) error {
-	keys, err := decodeArray[keyText](decoder, limits.PageItems, validate.TooManyKeys)
+	keys, err := decodeArray[exactText](decoder, limits.PageItems, validate.TooManyKeys)
 	for _, key := range keys {
 		*k = append(*k, string(key))
 	}
