@@ -8,7 +8,7 @@ back in stock, and nothing in the ledger. Any client could then cancel it again.
 **Fix.** From level 5, the replay of a guarded add marks its records. To another branch it is then a later write, so what would overwrite it is `written`.
 Below that level no mark can be written. The leader then looks at the writes that a replay would meet, and refuses it if one is such an add.
 
-**Cost.** Such items need force. Before the upgrade is finished, the add is not seen once a later item of its own branch has replaced the record.
+**Cost.** Such items need force. Before the upgrade is finished, the add is not seen once a later item of its own branch has replaced the record: `TestALaterBranchReopensNoRewrittenOrderBeforeTheUpgrade` is expected to fail.
 
 **The checker** allows `written` on a record that has had such a replay.
 

@@ -12,9 +12,10 @@
 The replay of a stranded retry counts as a retry. An earlier branch makes a retry doubtful, as it did an old replay.
 
 **Cost.** Some items that were `written` are `guard`: a cancellation whose order was placed in its own branch, and put again by a client after the replay. The shop's figures in
-[the decision](../decisions/a-replay-never-makes-a-guard-true.md) are unchanged. The checker predicts no pass for a guard on such a record.
+[the decision](../decisions/a-replay-never-makes-a-guard-true.md) are unchanged, but in its contested histories 14% fewer cancellations can be replayed. The checker predicts no pass for a guard on such a record.
 
-**What stands.** A commit that only *checks* a record has no undo of it, so a plain stranded put of that record is not known to be its branch's. Form 1 remains for such a check.
+**What stands.** A commit that only *checks* a record has no undo of it, so a plain stranded put of that record is not known to be its branch's. Form 1 remains for such a check: `TestAHiddenRetryMeetsNoCheckOfALaterRestock` is expected to fail.
+To close it, filing would have to list every plain put, which a rejoin of millions of them does without.
 
 **Test.** `TestNoRetryLetsAnOrderBeRestockedTwice`, over every way to prepare and cancel, at levels 4 and 5.
 

@@ -13,6 +13,10 @@ part of the items, with force and without, discards the rest, and also replays i
 | 0.4.0 | 2,390 | 16,315 |
 | This rule, at level 5 | 0 | 16,029 |
 | This rule, rehearsed by the leader at level 4 | 0 | 13,672 |
+| With [the fix for hidden retries](../bugs/2463-a-hidden-retry-met-a-guard.md), at level 5 | 0 | 13,853 |
+| The same, at level 4 | 0 | 12,152 |
+
+Nearly all these histories have two branches that change one order, so they show the most that the rule costs. The test had no retries at first, and a tester found three forms through those.
 
 **The rule.** A replay overrides a record unless that is just as its write found it. No guard of a stranded commit with an add holds on what was overridden. This asks nothing about
 conflicts, force, branches or the kind of guard, which is where the earlier rule had gaps.
@@ -45,4 +49,4 @@ The first version distrusted all of them after two takeovers, and so restocked n
 **What the rule does not claim.** Two cancellations that would both be made with no takeover may both be replayed: the test leaves those histories out. And what a replayed add has brought may be taken away
 under a `min`, since that is a delivery and an order.
 
-**The checker** lost its excuse for an add beneath a failed condition beside 0.3.0. It predicts less in one place: a guard that looks at what a retry, or a doubtful add, has written may say `guard`.
+**The checker** lost its excuse for an add beneath a failed condition beside 0.3.0. It [predicts less](../findings/checks-that-became-looser.md) of which guards pass.

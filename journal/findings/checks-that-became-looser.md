@@ -90,3 +90,14 @@ It also read the other changes to tests after `09e76b8f`.
 | Some twenty planted bugs have new catchers (`c8610486`) | No test was removed. Most are now caught by a test of one package, so no whole cluster shows that those rules are needed |
 
 A run may need an operator after `vouch region` has come while a machine was missing and another had restarted, as it already might after `vouch disks` ([2203](../bugs/2203-both-regions-wait-after-an-upgrade.md)).
+
+With [the rule on overrides](../decisions/a-replay-never-makes-a-guard-true.md), the checker foresees less of which guards pass. It demands no less of which must fail, and has lost its excuse for 0.3.0.
+
+| An item may say `guard`, though its guard holds by the records, if | Wider than the product in that |
+|---|---|
+| Its guard, or the bound that its add goes toward, looks at what a superseded, discarded or refused item wrote | The product also asks that somebody else has written there since the fork |
+| It looks at what a replay wrote, and a later write has touched that record | The same, for the field |
+| Its `if` or ETag looks at a field to which a replay added, in a record that was not as found | Fields are told apart only by their outermost names |
+| It looks at any replay of a write from before level 5. That was level 4 | Below level 5 the product still trusts a replay on records that only its branch has written |
+
+An item may also say `written` once another branch's guarded add has been replayed on its record. `TestABulkReplayMakesAShopsOrdersWithNoPerson` bounds what is refused needlessly at level 5. Nothing does at level 4, but for a few stories.

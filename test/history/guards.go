@@ -2,9 +2,11 @@ package history
 
 import (
 	"encoding/json"
+	"maps"
 	"math"
 	"reflect"
 	"slices"
+	"strings"
 	"time"
 
 	pb "tidewell.dev/homeport/proto/homeportv1"
@@ -82,10 +84,8 @@ func (k stockKeeper) mayHaveNamedDocument(op *pb.Op, v version) bool {
 
 // remakes follows the replays of a tenant. No condition of a commit with an add may rest on one that overrode something.
 type remakes struct {
-	// doubted has the records that a replay has put, deleted or merged into, if that replay may have overridden.
-	doubted map[string]bool
-	// addedTo has those that a replay has added to, and may not have found as its write did.
-	addedTo map[string]bool
+	// doubted has, for each record, the changes of the replays that may have overridden it.
+	doubted map[string][]*pb.Op
 	// faithful has, for each record, the stranded write whose replay left it just as that had, if one did.
 	faithful map[string]remake
 }
@@ -95,8 +95,9 @@ type remake struct{ of, by *write }
 
 func (r remakes) doubtAll(ops []*pb.Op) {
 	for _, op := range ops {
-		r.doubted[op.Key] = r.doubted[op.Key] || !op.Check && op.Add == nil
-		r.addedTo[op.Key] = r.addedTo[op.Key] || op.Add != nil
+		if !op.Check {
+			r.doubted[op.Key] = append(r.doubted[op.Key], op)
+		}
 	}
 }
 
@@ -119,13 +120,50 @@ func (k stockKeeper) note(r remakes, m remake, at stockAt) {
 		if !op.Check && asFound[op.Key] {
 			r.faithful[op.Key] = m
 		} else if op.Add != nil {
-			r.addedTo[op.Key] = true
+			r.doubtAll([]*pb.Op{op})
 		}
 	}
 }
 
 func (r remakes) restsOnDoubt(op *pb.Op) bool {
-	return r.doubted[op.Key] && isBounded(op) || (r.doubted[op.Key] || r.addedTo[op.Key]) && isConditional(op)
+	return slices.ContainsFunc(r.doubted[op.Key], func(change *pb.Op) bool { return looksAt(op, change) })
+}
+
+// looksAt reports whether an operation's guards may look at what a change has written. It tells fields apart by their
+// outermost names.
+func looksAt(op, change *pb.Op) bool {
+	namesETag := op.GetIfMatch() != "" && op.GetIfMatch() != "*"
+	switch {
+	case change.Replaces():
+		return isConditional(op) || isBounded(op)
+	case namesETag:
+		return true
+	}
+	var guarded, written []string
+	if isBounded(op) && change.Add == nil {
+		guarded = append(guarded, outermost(op.Add.Path))
+	}
+	for _, pointer := range namesIn(op.If) {
+		guarded = append(guarded, outermost(pointer))
+	}
+	if change.Merge {
+		written = namesIn(change.Value)
+	} else {
+		written = []string{outermost(change.GetAdd().GetPath() + change.GetNext().GetPath())}
+	}
+	return slices.ContainsFunc(guarded, func(name string) bool { return name == "" || slices.Contains(written, name) })
+}
+
+func outermost(pointer string) string {
+	name, _, _ := strings.Cut(strings.TrimPrefix(pointer, "/"), "/")
+	return name
+}
+
+// namesIn returns the names of an object's members.
+func namesIn(object []byte) []string {
+	var members map[string]json.RawMessage
+	_ = json.Unmarshal(object, &members) // Anything else has none.
+	return slices.Collect(maps.Keys(members))
 }
 
 func isConditional(op *pb.Op) bool {
@@ -149,7 +187,7 @@ func (r remakes) doubt(o outcome, ops []*pb.Op) outcome {
 // replayed returns the remakes of the items that have been made again. It doubts the other closed items, and the
 // replays that it cannot place on the trunk.
 func (k stockKeeper) replayed() remakes {
-	made := remakes{doubted: map[string]bool{}, addedTo: map[string]bool{}, faithful: map[string]remake{}}
+	made := remakes{doubted: map[string][]*pb.Op{}, faithful: map[string]remake{}}
 	replays := map[*pb.StrandedWrite]bool{}
 	var placed []remake
 	for _, w := range k.trunk.writes {

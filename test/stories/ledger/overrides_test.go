@@ -8,6 +8,7 @@ import (
 
 	"tidewell.dev/homeport/internal/core"
 	pb "tidewell.dev/homeport/proto/homeportv1"
+	"tidewell.dev/homeport/test/knownissue"
 	. "tidewell.dev/homeport/test/stories"
 )
 
@@ -106,6 +107,36 @@ func TestALaterBranchReopensNoOrderWithoutForce(t *testing.T) {
 		Equal(c, "the ledger", c.Outline(), "replayed, open written")
 		c.WantRecord("order", `{"status":"cancelled","crates":1}`)
 	})
+}
+
+func TestAHiddenRetryMeetsNoCheckOfALaterRestock(t *testing.T) {
+	knownissue.Expect(t, 2463, `stock is {"n":3}`)
+	c, opened := openShop(t)
+	pack := func() *pb.Request { return Put("acme", "order", `{"status":"packed"}`, "pack") }
+	ifPacked := &pb.Op{Key: "order", Check: true, If: []byte(`{"/status":"packed"}`)}
+	c.Strand("acme", pack(), commitInShop(ifPacked, addCrates(1)))
+	c.Insist(West, commitInShop(mergeIntoOrder(cancelled, opened), addCrates(1)), "")
+	c.Insist(West, pack(), "")
+	c.Insist(West, Put("acme", "order", `{"status":"packed","memo":1}`, ""), "")
+	forceEach(c)
+	c.WantRecord("stock", `{"n":2}`)
+}
+
+func TestALaterBranchReopensNoRewrittenOrderBeforeTheUpgrade(t *testing.T) {
+	knownissue.Expect(t, 2460, `order is {"status":"packed"}`)
+	c := NewCluster(t, WithOneLog, AtPreviousLevel)
+	c.Create("acme", East)
+	c.Must(East, Put("acme", "stock", `{"n":1}`, ""))
+	opened := c.Must(East, Put("acme", "order", `{"status":"open"}`, "")).GetCommit().Etag
+	c.Converge()
+	const noted = `{"status":"cancelled","note":1}`
+	c.Strand("acme", commitInShop(mergeIntoOrder(cancelled, opened), addCrates(1)), Put("acme", "order", noted, ""))
+	c.BringBack(East)
+	c.StrandInWest(Put("acme", "order", `{"status":"packed"}`, ""))
+	c.BringBack(West)
+	c.Ended(West, c.Begin(West, ReplayClean("")), "done")
+	c.Converge()
+	c.WantRecord("order", noted)
 }
 
 func TestTwoOperatorsAtOnceRestockOnce(t *testing.T) {
