@@ -933,6 +933,7 @@ what that cost, which test shows it and who found it.
 - [2501. A quota of one core counts as two](bugs/2501-a-quota-of-one-core-counts-as-two.md)
 - [2502. A node may dump its core](bugs/2502-a-node-may-dump-its-core.md)
 - [2510. The console hid that it could not read the losses](bugs/2510-the-console-hid-that-losses-were-unread.md)
+- [2530. Python joined two answers after a signal](bugs/2530-python-joined-two-answers-after-a-signal.md)
 
 ## Old words and new
 

@@ -2,7 +2,7 @@
 
 import asyncio
 import contextlib
-from collections.abc import AsyncIterator, Callable, Coroutine, Generator
+from collections.abc import AsyncIterator, Callable, Coroutine
 from concurrent.futures import Future
 from typing import Any, Concatenate, ParamSpec, Self, TypeVar
 
@@ -14,14 +14,6 @@ from ._signature import described
 
 P = ParamSpec("P")
 T = TypeVar("T")
-
-
-async def _await(plan: Generator[Any, None, Any], wait: Wait) -> None:
-    try:
-        await _wait(wait)
-    except BaseException as cause:
-        interrupt(plan, cause)
-        raise
 
 
 async def _wait(wait: Wait) -> None:
@@ -37,32 +29,41 @@ async def _wait(wait: Wait) -> None:
         with contextlib.suppress(RuntimeError):  # The loop has been closed.
             loop.call_soon_threadsafe(wake)
 
-    watched = None
-    if isinstance(wait, FutureWait):
-        wait.future.add_done_callback(wake_from_thread)
-    elif isinstance(wait, SocketWait):
-        try:
-            watched = _watch(loop, wait, wake)
-        except NotImplementedError:  # The default loop on Windows watches no sockets.
-            in_thread(wait.block).add_done_callback(wake_from_thread)
+    def unwatch() -> None:
+        # A forked child shares the loop's selector with its parent, and must leave it alone.
+        if isinstance(wait, SocketWait) and process is _process.current():
+            with contextlib.suppress(NotImplementedError):
+                loop.remove_reader(descriptor)
+                loop.remove_writer(descriptor)
+
+    descriptor = wait.sock.fileno() if isinstance(wait, SocketWait) else -1
     timer = loop.call_later(wait.seconds, wake)
     try:
-        await woken
+        try:
+            if isinstance(wait, FutureWait):
+                wait.future.add_done_callback(wake_from_thread)
+            elif isinstance(wait, SocketWait) and not _watch(loop, wait, wake):
+                in_thread(wait.block).add_done_callback(wake_from_thread)
+            await woken
+        finally:
+            unwatch()
+    except BaseException:
+        unwatch()  # A signal may have cut the first short.
+        raise
     finally:
         timer.cancel()
-        # A forked child shares the loop's selector with its parent, and must leave it alone.
-        if watched is not None and process is _process.current():
-            loop.remove_reader(watched)
-            loop.remove_writer(watched)
 
 
-def _watch(loop: asyncio.AbstractEventLoop, wait: SocketWait, wake: Callable[[], None]) -> int:
-    descriptor = wait.sock.fileno()
-    if wait.reading:
-        loop.add_reader(descriptor, wake)
-    if wait.writing:
-        loop.add_writer(descriptor, wake)
-    return descriptor
+def _watch(loop: asyncio.AbstractEventLoop, wait: SocketWait, wake: Callable[[], None]) -> bool:
+    """Return whether the loop watches sockets. The default one on Windows does not."""
+    try:
+        if wait.reading:
+            loop.add_reader(wait.sock.fileno(), wake)
+        if wait.writing:
+            loop.add_writer(wait.sock.fileno(), wake)
+    except NotImplementedError:
+        return False
+    return True
 
 
 def _method(
@@ -70,13 +71,17 @@ def _method(
 ) -> Callable[Concatenate["AsyncClient", P], Coroutine[Any, Any, T]]:
     async def method(client: "AsyncClient", /, *args: P.args, **kwargs: P.kwargs) -> T:
         plan = make(client._calls, *args, **kwargs)
-        while True:
-            try:
-                step = next(plan)
-            except StopIteration as end:
-                result: T = end.value
-                return result
-            await _await(plan, step)
+        try:
+            while True:
+                try:
+                    step = next(plan)
+                except StopIteration as end:
+                    result: T = end.value
+                    return result
+                await _wait(step)
+        except BaseException as cause:
+            interrupt(plan, cause)
+            raise
 
     return described(method, make)
 
@@ -86,12 +91,16 @@ def _iterator(
 ) -> Callable[Concatenate["AsyncClient", P], AsyncIterator[T]]:
     async def iterator(client: "AsyncClient", /, *args: P.args, **kwargs: P.kwargs) -> AsyncIterator[T]:
         plan = make(client._calls, *args, **kwargs)
-        for step in plan:
-            if isinstance(step, Emit):
-                for item in step.items:
-                    yield item
-            else:
-                await _await(plan, step)
+        try:
+            for step in plan:
+                if isinstance(step, Emit):
+                    for item in step.items:
+                        yield item
+                else:
+                    await _wait(step)
+        except BaseException as cause:
+            interrupt(plan, cause)
+            raise
 
     return described(iterator, make, AsyncIterator)
 

@@ -7,7 +7,7 @@ import socket
 import ssl
 import time
 from collections.abc import Mapping
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import Any, NamedTuple
 from urllib.parse import urlsplit
 
@@ -51,6 +51,14 @@ class Reply:
     body: bytes
 
 
+@dataclass(slots=True)
+class Received:
+    """The part of an answer that has come. It belongs to one exchange, and never to the connection."""
+
+    head: h11.Response | None = None
+    chunks: list[bytes] = field(default_factory=list)
+
+
 class Connection:
     """Carries one request at a time. Its methods raise OSError or h11.ProtocolError once it is of no more use."""
 
@@ -60,8 +68,6 @@ class Connection:
         self._process = _process.current()
         self._http = h11.Connection(h11.CLIENT)
         self._unsent = memoryview(b"")
-        self._head: h11.Response | None = None
-        self._chunks: list[bytes] = []
         self._sock = socket.socket(family, socket.SOCK_STREAM)
         self._sock.setblocking(False)
 
@@ -119,24 +125,21 @@ class Connection:
             data = self._sock.recv(_CHUNK_BYTES)
         except _WOULD_BLOCK:
             return False
-        if not data and self._head is None:
+        if not data and self._http.their_state in (h11.IDLE, h11.SEND_RESPONSE):
             raise ConnectionError("it hung up without an answer")
         self._http.receive_data(data)
         return True
 
-    def reply(self) -> Reply | None:
-        """Return the answer, if all of it has been received."""
+    def reply(self, received: Received) -> Reply | None:
+        """Add to what has been received, and return the answer if that is all of it."""
         while (event := self._http.next_event()) not in (h11.NEED_DATA, h11.PAUSED):
             if isinstance(event, h11.Response):
-                self._head = event
+                received.head = event
             elif isinstance(event, h11.Data):
-                self._chunks.append(event.data)
-            elif isinstance(event, h11.EndOfMessage) and self._head is not None:
-                headers = {name.decode(): value.decode(errors="replace") for name, value in self._head.headers}
-                reply = Reply(self._head.status_code, headers, b"".join(self._chunks))
-                self._head = None
-                self._chunks = []
-                return reply
+                received.chunks.append(event.data)
+            elif isinstance(event, h11.EndOfMessage) and received.head is not None:
+                headers = {name.decode(): value.decode(errors="replace") for name, value in received.head.headers}
+                return Reply(received.head.status_code, headers, b"".join(received.chunks))
         return None
 
     def wait(self, moment: float) -> SocketWait:

@@ -2,6 +2,9 @@
 
 A wait may end early, so the plan looks for itself at what has happened. If a wait is interrupted, as by a cancellation,
 the plan is thrown an Interrupted, and gives up its connection and its turn.
+
+A signal's handler may also raise between any two steps, even in a `finally`. So whatever a call holds is taken inside
+the `try`, and given up in two nested `finally`s, by a function that may be cut short and called again.
 """
 
 import contextlib
@@ -75,7 +78,7 @@ Stream = Generator[Wait | Emit[T], None, None]
 
 
 def interrupt(plan: Generator[Any, None, Any], cause: BaseException) -> None:
-    """End a plan whose wait has raised."""
+    """End a plan whose caller has been interrupted. It may have ended already."""
     with contextlib.suppress(Interrupted):
         plan.throw(Interrupted(cause))
 

@@ -306,16 +306,18 @@ class _Call:
         if self._request.polls:
             return (yield from self._attempt(region))
         lane = cluster.transport.lane((region.name, "far" if self._far else self._request.writes))
-        place = lane.enter()
         try:
-            if place is not None:
-                may_move = not self._pinned and not cluster.is_worse(region)
-                yield from completed(place, self._last_retry)
-                if time.monotonic() >= self._last_retry or (may_move and cluster.is_worse(region)):
-                    return None
-            return (yield from self._attempt(region))
+            try:
+                if place := lane.enter(self):
+                    may_move = not self._pinned and not cluster.is_worse(region)
+                    yield from completed(place, self._last_retry)
+                    if time.monotonic() >= self._last_retry or (may_move and cluster.is_worse(region)):
+                        return None
+                return (yield from self._attempt(region))
+            finally:
+                lane.leave(self)
         finally:
-            lane.leave(place)
+            lane.leave(self)  # A signal may have cut the first short.
 
     def _attempt(self, region: Region) -> Plan[Answer | _Miss]:
         url = region.url

@@ -1,35 +1,31 @@
 """Carries plans out, in the caller's thread."""
 
-from collections.abc import Callable, Generator, Iterator
-from typing import Any, Concatenate, ParamSpec, Self, TypeVar
+from collections.abc import Callable, Iterator
+from typing import Concatenate, ParamSpec, Self, TypeVar
 
 from ._base import BaseClient
 from ._calls import Calls
-from ._plan import Emit, Plan, Stream, Wait, interrupt
+from ._plan import Emit, Plan, Stream, interrupt
 from ._signature import described
 
 P = ParamSpec("P")
 T = TypeVar("T")
 
 
-def _block(plan: Generator[Any, None, Any], wait: Wait) -> None:
-    try:
-        wait.block()
-    except BaseException as cause:
-        interrupt(plan, cause)
-        raise
-
-
 def _method(make: Callable[Concatenate[Calls, P], Plan[T]]) -> Callable[Concatenate["Client", P], T]:
     def method(client: "Client", /, *args: P.args, **kwargs: P.kwargs) -> T:
         plan = make(client._calls, *args, **kwargs)
-        while True:
-            try:
-                step = next(plan)
-            except StopIteration as end:
-                result: T = end.value
-                return result
-            _block(plan, step)
+        try:
+            while True:
+                try:
+                    step = next(plan)
+                except StopIteration as end:
+                    result: T = end.value
+                    return result
+                step.block()
+        except BaseException as cause:
+            interrupt(plan, cause)
+            raise
 
     return described(method, make)
 
@@ -37,11 +33,15 @@ def _method(make: Callable[Concatenate[Calls, P], Plan[T]]) -> Callable[Concaten
 def _iterator(make: Callable[Concatenate[Calls, P], Stream[T]]) -> Callable[Concatenate["Client", P], Iterator[T]]:
     def iterator(client: "Client", /, *args: P.args, **kwargs: P.kwargs) -> Iterator[T]:
         plan = make(client._calls, *args, **kwargs)
-        for step in plan:
-            if isinstance(step, Emit):
-                yield from step.items
-            else:
-                _block(plan, step)
+        try:
+            for step in plan:
+                if isinstance(step, Emit):
+                    yield from step.items
+                else:
+                    step.block()
+        except BaseException as cause:
+            interrupt(plan, cause)
+            raise
 
     return described(iterator, make, Iterator)
 

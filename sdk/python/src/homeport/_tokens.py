@@ -61,13 +61,13 @@ class Tokens:
 
     def remember(self, tenant: str, write: Write) -> None:
         with _process.current().lock:
-            kept = self.of(tenant)
-            if not any(w.stands_for(write) for w in kept):
-                self._written[tenant] = (*(w for w in kept if not write.stands_for(w)), write)
+            self._written[tenant] = _with(self.of(tenant), write)
 
-    def forget(self, tenant: str, write: Write) -> None:
+    def forget(self, tenant: str, write: Write, survivor: Write | None = None) -> None:
+        """Drop a write. If it was the latest, a survivor takes its place in one step, which no signal can split."""
         with _process.current().lock:
-            self._written[tenant] = tuple(w for w in self.of(tenant) if w != write)
+            kept = tuple(w for w in self.of(tenant) if w != write)
+            self._written[tenant] = _with(kept, survivor) if survivor and all(w < write for w in kept) else kept
 
     def export(self) -> str:
         """The TypeScript client has the same format."""
@@ -95,6 +95,12 @@ class Tokens:
             header("a session's token", row[4])
             tokens._written[row[0]] = (*tokens.of(row[0]), Write(*row[1:]))
         return tokens
+
+
+def _with(kept: tuple[Write, ...], write: Write) -> tuple[Write, ...]:
+    if any(w.stands_for(write) for w in kept):
+        return kept
+    return (*(w for w in kept if not write.stands_for(w)), write)
 
 
 def _decompressed(packed: bytes) -> bytes:
@@ -228,10 +234,11 @@ def _report(read: _Read, write: Write, refusal: Answer, in_force: Write | None =
 
 def _replace_with_survivor(tokens: Tokens, tenant: str, write: Write, refusal: Answer) -> None:
     """The last token also stood for earlier writes that survive, which a replica that lags may still lack."""
-    tokens.forget(tenant, write)
     headers = refusal.reply.headers
-    if (token := headers.get("homeport-token")) and all(kept < write for kept in tokens.of(tenant)):
-        tokens.remember(tenant, Write(int(headers["homeport-epoch"]), int(headers["homeport-seq"]), "", token))
+    survivor = None
+    if token := headers.get("homeport-token"):
+        survivor = Write(int(headers["homeport-epoch"]), int(headers["homeport-seq"]), "", token)
+    tokens.forget(tenant, write, survivor)
 
 
 def _served(answer: Answer) -> bool:

@@ -2,8 +2,8 @@
 
 Invariants:
 
-- A connection belongs to one request at a time, in the process that opened it. It is used again only after a whole
-  answer, so no answer can reach another call.
+- A connection belongs to one request at a time, in the process that opened it. It goes back to the pool only as the
+  last step of an exchange that ended whole, so no answer can reach another call.
 - Nothing waits beyond the request's deadline.
 - A node is silent once no byte has moved for the request's patience. A name's lookup has a patience of its own.
 """
@@ -22,7 +22,7 @@ from typing import Any
 import h11
 
 from . import _process
-from ._connection import Connection, Origin, Reply
+from ._connection import Connection, Origin, Received, Reply
 from ._plan import Plan, completed, in_thread
 from ._turns import TURNS_PER_LANE, Lane
 from .errors import ClosedError
@@ -38,7 +38,7 @@ _SLOWEST_LINE = 100_000  # bytes a second
 _Addresses = Sequence[tuple[Any, ...]]  # as getaddrinfo returns them
 
 
-@dataclass(slots=True)
+@dataclass(slots=True, eq=False)
 class Send:
     """One HTTP request."""
 
@@ -69,15 +69,15 @@ class _Pool:
     def __init__(self) -> None:
         self.process = _process.current()
         self.idle: list[Connection] = []  # the oldest first
-        self.busy: set[Connection] = set()
+        self.busy: dict[Send, Connection] = {}
         self.lanes: dict[Hashable, Lane] = defaultdict(Lane)
         self.lookups: dict[Origin, tuple[Future[_Addresses], float]] = {}  # each with the time at which it began
 
     def __del__(self) -> None:
-        for connection in (*self.idle, *self.busy):
+        for connection in (*self.idle, *self.busy.values()):
             connection.close()
 
-    def take(self, origin: Origin) -> Connection | None:
+    def take(self, origin: Origin, send: Send) -> Connection | None:
         """Return an idle connection that is still open."""
         with self.process.lock:
             while self.idle and self.idle[0].idle_since < time.monotonic() - _LONGEST_IDLE:
@@ -85,23 +85,25 @@ class _Pool:
             while found := next((c for c in reversed(self.idle) if c.origin == origin), None):
                 self.idle.remove(found)
                 if found.is_quiet():
-                    self.busy.add(found)
+                    self.busy[send] = found
                     return found
                 found.close()
             return None
 
-    def give_back(self, connection: Connection, keep: bool) -> None:
-        if self.process is not _process.current():
-            connection.close()  # A child is only collecting its copy of the parent's call.
-            return
-        with self.process.lock:
-            self.busy.discard(connection)
-            if keep and connection.recycle():
-                self.idle.append(connection)
-            else:
-                connection.close()
-            if len(self.idle) > TURNS_PER_LANE:
+    def keep(self, send: Send) -> None:
+        """Take back the connection of a request that has had its whole answer, if it can carry another."""
+        with _process.current().lock:
+            if self.busy[send].recycle():
+                self.idle.append(self.busy.pop(send))
+            while len(self.idle) > TURNS_PER_LANE:
                 self.idle.pop(0).close()
+
+    def drop(self, send: Send) -> None:
+        """Close the connection that a request still has, if any."""
+        with _process.current().lock:  # A child may be collecting its copy of the parent's call.
+            if send in self.busy:
+                self.busy[send].close()
+                del self.busy[send]
 
     def look_up(self, origin: Origin) -> Future[_Addresses]:
         """Return the lookup that the origin's new connections share. It goes on if they give up."""
@@ -134,16 +136,21 @@ class Transport:
         pool = self._pool()
         origin = self._origins[send.url]
         try:
-            connection = pool.take(origin) or (yield from self._connect(pool, origin, send.deadline))
             try:
-                return (yield from self._exchange(connection, send))
-            finally:
+                connection = pool.take(origin, send) or (yield from self._connect(pool, origin, send))
+                reply = yield from self._exchange(connection, send)
                 with _process.current().lock:
-                    pool.give_back(connection, keep=not self._closed)
+                    if not self._closed:
+                        pool.keep(send)
+                return reply
+            finally:
+                pool.drop(send)
         except (OSError, h11.ProtocolError) as error:
             self._check_open()
             silent = isinstance(error, TimeoutError)
             return NoReply(str(error), silent, untrusted=isinstance(error, ssl.SSLCertVerificationError))
+        finally:
+            pool.drop(send)  # A signal may have cut the first short.
 
     def close(self) -> None:
         """Close the idle connections, and end the requests on the others. Each that waits for a turn then ends too."""
@@ -152,7 +159,7 @@ class Transport:
             self._closed = True
             while pool.idle:
                 pool.idle.pop().close()
-            for connection in tuple(pool.busy):
+            for connection in tuple(pool.busy.values()):
                 connection.hang_up()
 
     def _pool(self) -> _Pool:
@@ -166,33 +173,29 @@ class Transport:
         if self._closed:
             raise ClosedError("the client is closed")
 
-    def _connect(self, pool: _Pool, origin: Origin, deadline: float) -> Plan[Connection]:
+    def _connect(self, pool: _Pool, origin: Origin, send: Send) -> Plan[Connection]:
         lookup = pool.look_up(origin)
-        if not (yield from completed(lookup, min(time.monotonic() + _LOOKUP_PATIENCE, deadline))):
+        if not (yield from completed(lookup, min(time.monotonic() + _LOOKUP_PATIENCE, send.deadline))):
             raise TimeoutError("its name was not looked up in time")
         try:
             *earlier, last = lookup.result()
             for address in earlier:
                 try:
-                    return (yield from self._open(pool, origin, address, deadline))
+                    return (yield from self._open(pool, origin, address, send))
                 except OSError:
-                    continue
-            return (yield from self._open(pool, origin, last, deadline))
+                    pool.drop(send)
+            return (yield from self._open(pool, origin, last, send))
         except OSError:
             pool.lookups.pop(origin, None)  # The node may come back at another address.
             raise
 
-    def _open(self, pool: _Pool, origin: Origin, address: tuple[Any, ...], deadline: float) -> Plan[Connection]:
+    def _open(self, pool: _Pool, origin: Origin, address: tuple[Any, ...], send: Send) -> Plan[Connection]:
         family, *_, place = address
         with pool.process.lock:
             self._check_open()
             connection = Connection(origin, family)
-            pool.busy.add(connection)
-        try:
-            yield from connection.open(place, self._trust, min(time.monotonic() + _CONNECT_PATIENCE, deadline))
-        except BaseException:
-            pool.give_back(connection, keep=False)
-            raise
+            pool.busy[send] = connection
+        yield from connection.open(place, self._trust, min(time.monotonic() + _CONNECT_PATIENCE, send.deadline))
         return connection
 
     def _exchange(self, connection: Connection, send: Send) -> Plan[Reply]:
@@ -200,6 +203,7 @@ class Transport:
         if time.monotonic() >= send.deadline:
             raise TimeoutError("no connection before the deadline")
         connection.begin(send.method, send.path, send.headers | _trace_headers(), send.body)
+        received = Received()
         send.sent = True
         moved_at = time.monotonic()
         silent_at = moved_at + send.patience
@@ -207,7 +211,7 @@ class Transport:
             # The socket is looked at before the clock, so that a stall of this process is not taken for the node's.
             pushed = connection.push()
             pulled = not pushed and connection.pull()
-            if pulled and (reply := connection.reply()):
+            if pulled and (reply := connection.reply(received)):
                 return reply
             now = time.monotonic()
             if now >= send.deadline:
