@@ -13,7 +13,7 @@ We did not go by the verdict `Hung` alone, since disks that are merely slow have
 
 **Test.** `TestADrainEndsWithoutTheNodeThatIsLeaving`, `TestARegionThatCanCommitNothingIsTakenOver`, and two stories beside it in which the lease must stay.
 
-**Where the lease stays.** With no witness in reach, with manual failover, and at a survivor, no takeover could follow by itself, and silence could only cost the other region its lease. It also stays if the directory's disks work and only other cells' hang.
+**Where the lease stays.** With no witness that serves the other region ([2424](2424-a-stalled-region-fenced-the-healthy-one.md)), with manual failover, and at a survivor, no takeover could follow by itself, and silence could only cost the other region its lease. It also stays if the directory's disks work and only other cells' hang.
 That is [2471](2471-hung-disks-that-keep-the-lease.md).
 
 **Found by** a model, testing on real processes.

@@ -35,7 +35,7 @@ var progressMutants = []mutant{
 	oneEdit("progress: keep the lease of a region that commits nothing",
 		"region/lease/leadership.go", " || l.makesWay()", "", healthStory("TestARegionThatCanCommitNothingIsTakenOver")),
 	oneEdit("progress: fall silent though only this region can grant the other's lease",
-		"region/lease/leadership.go", " && k.link.witnessAnswers(l.s.m.Now())", "",
+		"region/lease/leadership.go", " && l.s.m.Now() < l.remoteWitnessedUntil", "",
 		healthStory("TestARegionThatCanCommitNothingStillGrantsALeaseThatTheWitnessCannot")),
 	oneEdit("progress: have a routine move make a node unready",
 		"raft/replica/current.go", " && !pv.spare()", "", healthStory("TestARoutineMoveMakesNoNodeUnready")),

@@ -184,15 +184,37 @@ func TestARegionThatCanCommitNothingIsTakenOver(t *testing.T) {
 }
 
 func TestARegionThatCanCommitNothingStillGrantsALeaseThatTheWitnessCannot(t *testing.T) {
-	c := NewCluster(t, WithOneLog)
-	c.Create("bolt", West)
-	c.Witness.Kill()
-	_, followers := c.LeaderOf(East, "bolt")
-	for _, n := range followers {
-		n.Machine.HangDisk()
+	for name, fault := range map[string]func(c *Cluster, hang func()){
+		"it is down": func(c *Cluster, hang func()) {
+			c.Witness.Kill()
+			hang()
+		},
+		"it has started again": func(c *Cluster, hang func()) {
+			c.Witness.Kill()
+			hang()
+			c.BootWitnessAgain()
+		},
+		"the other region cannot reach it": func(c *Cluster, hang func()) {
+			c.Blocked = func(from, to machine.Peer) bool { return from.Site == machine.West && to.Site == machine.Witness }
+			hang()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := NewCluster(t, WithOneLog)
+			c.Create("bolt", West)
+			_, followers := c.LeaderOf(East, "bolt")
+			fault(c, func() {
+				for _, n := range followers {
+					n.Machine.HangDisk()
+				}
+				c.Run(5 * time.Second)
+			})
+			for range 30 {
+				c.Run(time.Second)
+				c.Must(West, Put("bolt", "a", "1", ""))
+			}
+		})
 	}
-	c.Run(30 * time.Second)
-	c.Must(West, Put("bolt", "a", "1", ""))
 }
 
 func TestARegionWhoseDisksAreOnlySlowIsNotTakenOver(t *testing.T) {

@@ -31,6 +31,9 @@ type leadership struct {
 	remoteLeader machine.Peer
 	// newcomer is who last spoke for another founding of that region.
 	newcomer machine.Peer
+	// remoteWitnessEcho is the witness's stamp in that region's last ask, which shows until remoteWitnessedUntil that it is served.
+	remoteWitnessEcho    int64
+	remoteWitnessedUntil machine.Instant
 	// told is the news that the nodes were last nudged about.
 	told []byte
 	// grantedOwnAt is when the leader last answered the ask for its own shards' grants.
@@ -109,11 +112,20 @@ func (l *leadership) afterBarrier(f func()) {
 
 // makesWay reports whether the leader should neither ask nor answer, so that its region is taken over as a dead one is.
 // A quorum read needs no disk, so a region that can commit nothing would otherwise keep its lease for ever. That is of
-// use only if a takeover can follow, and without the witness it would cost the other region its lease too.
+// use only if a takeover can follow. Unless the witness serves the other region, it would cost that its lease too.
 func (l *leadership) makesWay() bool {
 	k := l.keeper
-	return l.s.directory.Stalled() && k.link.witnessAnswers(l.s.m.Now()) && !k.isSurvivor() &&
+	return l.s.directory.Stalled() && l.s.m.Now() < l.remoteWitnessedUntil && !k.isSurvivor() &&
 		!k.leaseRecord.GetSettings().GetManualFailover()
+}
+
+// noteWitnessed sees whether the other region has had a new answer from a boot of the witness that both have registered.
+func (l *leadership) noteWitnessed(ask *leasepb.Ask) {
+	echo, registered := ask.GetEcho(), l.keeper.leaseRecord.GetWitness()
+	active := echo != nil && echo.GetBootId() == registered && ask.GetLeaseRecord().GetWitness() == registered
+	if active && !ask.GetWaiting() && echo.GetInstant() != l.remoteWitnessEcho {
+		l.remoteWitnessEcho, l.remoteWitnessedUntil = echo.GetInstant(), l.s.m.Now().Add(contactTimeout)
+	}
 }
 
 // beat asks for the lease. Even asking needs a quorum read: a leader that has been replaced could
@@ -167,6 +179,7 @@ func (l *leadership) receive(from machine.Sender, e *leasepb.Envelope) {
 	switch {
 	case fromRemote && e.GetAsk() != nil:
 		l.noteRemote(from.Peer, e.GetAsk().GetFounding().GetIncarnation())
+		l.noteWitnessed(e.GetAsk())
 		if echo := e.GetAsk().GetRemoteEcho(); s.stamped(echo) {
 			ask, answered := e.GetAsk(), machine.Instant(echo.GetInstant())
 			k.hearFounding(answered, ask.GetFounding(), ask.GetWaiting(), ask.WordAge, ask.DeclarationAge)
