@@ -55,7 +55,7 @@ func (r *run) planCalendarSteps(plan *rand.Rand) {
 }
 
 // awaitExpiries demands that every cart goes within a minute after its time, once no fault is left, unless an open item
-// names it or its shard has lost disks. Nothing is then left to expire, so the cluster can come to rest.
+// names it. Nothing is then left to expire, so the cluster can come to rest.
 func (r *run) awaitExpiries() {
 	if !expires(r.seed) {
 		return
@@ -78,20 +78,31 @@ func (r *run) awaitExpiries() {
 	}
 }
 
+// clearLostDisks clears the losses that hold up expiry. A restart's must not, so it stays.
+func (r *run) clearLostDisks() error {
+	call := r.clients.ask(pb.East, &pb.Request{Body: &pb.Request_ListLosses{ListLosses: &pb.ListLossesRequest{}}})
+	request := &pb.ClearLossesRequest{}
+	for _, loss := range call.Response.GetListLosses().GetItems() {
+		if !loss.Cleared && loss.Cause != "restart" {
+			request.Ids = append(request.Ids, loss.Id)
+		}
+	}
+	if len(request.Ids) > 0 {
+		call = r.clients.ask(pb.East, &pb.Request{Body: &pb.Request_ClearLosses{ClearLosses: request}})
+	}
+	if !call.OK() {
+		return fmt.Errorf("%v", call)
+	}
+	return nil
+}
+
 // noneDue goes by the records, and not by the index.
 func (r *run) noneDue(date time.Time) error {
 	tenants, err := r.clients.tenants(pb.East)
-	losses := r.clients.ask(pb.East, &pb.Request{Body: &pb.Request_ListLosses{ListLosses: &pb.ListLossesRequest{}}})
-	if !losses.OK() {
-		return fmt.Errorf("%v", losses)
+	if err := r.clearLostDisks(); err != nil {
+		return err
 	}
 	for _, t := range tenants {
-		holdsUp := func(l *pb.Loss) bool {
-			return !l.Cleared && l.Cause != "restart" && slices.Contains(l.Tenants, t.Name)
-		}
-		if slices.ContainsFunc(losses.Response.GetListLosses().Items, holdsUp) {
-			continue
-		}
 		named, err := r.namedByOpenItems(t.Name)
 		if err != nil {
 			return err
