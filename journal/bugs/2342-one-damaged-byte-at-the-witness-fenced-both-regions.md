@@ -4,11 +4,11 @@
 
 **Cause.** The file had no checksum, and whatever parsed was believed. Nor had a node's `IDENTITY`, where a wrong digit could raise the cluster's required level.
 
-**Fix.** The witness's file ends with a CRC-32, and is taken only if its bytes are exactly those that a release would write. Otherwise it counts as lost. The witness knows no feature level, so the checksum is a field that 0.4.0 ignores. `IDENTITY` has one from level 5. A node whose `IDENTITY` is damaged does not start, as before when it could not be parsed, since whose data it has is not known.
+**Fix.** The witness's file begins with a CRC-32, and is taken only if its bytes are exactly those that a release would write. Otherwise it counts as lost. The witness knows no feature level, so the checksum has a form that 0.4.0 reads and drops ([2425](2425-the-witness-forgot-its-histories-after-going-back.md)). `IDENTITY` has one from level 5. A node whose `IDENTITY` is damaged does not start, as before when it could not be parsed, since whose data it has is not known.
 
 The other small files already had checksums: the log's secret, the disks' names and the saved cluster maps. A purge's ticket is only compared with the one that is wanted.
 
-**Cost.** A file of an earlier release is believed once, unchecked. If the witness goes back to 0.4.0 and its list changes there, that release keeps the stale checksum, and the next upgrade counts the file as lost. That costs only the refusals that it would have made.
+**Cost.** A file of an earlier release is believed once, unchecked.
 
 **Test.** `TestNoDamagedByteOfTheHistoriesIsBelieved`, `TestNoDamagedByteOfAnIdentityIsBelieved`.
 

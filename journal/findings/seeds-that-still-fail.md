@@ -1,8 +1,17 @@
 # Seeds that still fail
 
+## On the way to 0.5.0
+
+Some hundreds of fresh seeds ran beside the fixes, and two failed. Later changes of timing make both pass, so neither is traced, and neither has a marked test.
+
+| Seed | Fails at | What the checker says | A lead |
+|---|---|---|---|
+| 60001000021 | `ead88425` | A number was given twice | It has false words and wrong calendars, which the API excepts. One of the two writes is in no log and no ledger |
+| 60000000060 | About `b776f41c` | A write was discarded, and a replay of it was not | The first item may have been resolved by a commit before the second was discarded. The fault would then be the checker's |
+
 ## Not traced
 
-3,220 fresh seeds ran on the product of `0f8f033e`, with last digits from 400005. Twelve failed, and none of them for a lost write. **None is traced.** Each kind has a marked test, as [bugs 2200 to 2203](../README.md#bugs). `make simulate SEED=` replays each.
+3,220 fresh seeds ran on the product of `0f8f033e`, with last digits from 400005. Twelve failed, and none of them for a lost write. They have since been traced, as [bugs 2200 to 2203](../README.md#bugs). `make simulate SEED=` replays each.
 
 | Seeds | What the checker says | A lead |
 |---|---|---|

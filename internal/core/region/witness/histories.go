@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"slices"
 
+	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 
 	"tidewell.dev/homeport/internal/codec"
@@ -52,10 +53,15 @@ func noHistories() *leasepb.WitnessedHistories {
 	return &leasepb.WitnessedHistories{East: &leasepb.DirectoryHistories{}, West: &leasepb.DirectoryHistories{}}
 }
 
+// encodeHistories puts a checksum before the list, as a value of East's `present` that the next one overwrites. So release
+// 0.4.0 reads the list and drops the checksum. A field that it did not know it would write back, stale.
 func encodeHistories(list *leasepb.WitnessedHistories) []byte {
-	sealed := &leasepb.WitnessedHistories{East: list.East, West: list.West}
-	sealed.Checksum = new(crc32.ChecksumIEEE(codec.Encode(sealed)))
-	return codec.Encode(sealed)
+	present := func(value uint64) []byte {
+		east := protowire.AppendFixed64(protowire.AppendTag(nil, 1, protowire.Fixed64Type), value)
+		return protowire.AppendBytes(protowire.AppendTag(nil, 1, protowire.BytesType), east)
+	}
+	body := codec.Encode(list)
+	return slices.Concat(present(uint64(crc32.ChecksumIEEE(body))), present(0), body)
 }
 
 // decodeHistories takes only the very bytes that this release would write for a list, or an earlier one with no checksum.
@@ -64,7 +70,6 @@ func decodeHistories(data []byte) (*leasepb.WitnessedHistories, error) {
 	if err := (proto.UnmarshalOptions{Merge: true, DiscardUnknown: true}).Unmarshal(data, list); err != nil {
 		return nil, err
 	}
-	list.Checksum = nil
 	if len(data) > 0 && !bytes.Equal(data, encodeHistories(list)) && !bytes.Equal(data, codec.Encode(list)) {
 		return nil, errors.New("its checksum does not match")
 	}

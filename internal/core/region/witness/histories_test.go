@@ -33,3 +33,16 @@ func TestTheHistoriesOfEveryReleaseAreRead(t *testing.T) {
 		}
 	}
 }
+
+func TestAListThatAnEarlierReleaseHasChangedIsRead(t *testing.T) {
+	for _, first := range []*leasepb.WitnessedHistories{noHistories(), someHistories} {
+		list := noHistories()
+		if err := list.UnmarshalVT(encodeHistories(first)); err != nil || !slices.Equal(codec.Encode(list), codec.Encode(first)) {
+			t.Fatalf("0.4.0 would read %v as %v: %v", first, list, err)
+		}
+		list.West.Retired = append(list.West.Retired, 8)
+		if read, err := decodeHistories(codec.Encode(list)); err != nil || !slices.Equal(read.West.Retired, []uint64{8}) {
+			t.Errorf("%v was read as %v: %v", list, read, err)
+		}
+	}
+}

@@ -737,11 +737,9 @@ func (x *Downtime) GetOpen() bool {
 
 // WitnessedHistories is the witness's file. See witness/histories.go.
 type WitnessedHistories struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	East  *DirectoryHistories    `protobuf:"bytes,1,opt,name=east,proto3" json:"east,omitempty"`
-	West  *DirectoryHistories    `protobuf:"bytes,2,opt,name=west,proto3" json:"west,omitempty"`
-	// CRC-32 of the rest. Releases before 0.5.0 write none, and ignore it.
-	Checksum      *uint32 `protobuf:"fixed32,3,opt,name=checksum,proto3,oneof" json:"checksum,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	East          *DirectoryHistories    `protobuf:"bytes,1,opt,name=east,proto3" json:"east,omitempty"`
+	West          *DirectoryHistories    `protobuf:"bytes,2,opt,name=west,proto3" json:"west,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -788,13 +786,6 @@ func (x *WitnessedHistories) GetWest() *DirectoryHistories {
 		return x.West
 	}
 	return nil
-}
-
-func (x *WitnessedHistories) GetChecksum() uint32 {
-	if x != nil && x.Checksum != nil {
-		return *x.Checksum
-	}
-	return 0
 }
 
 type DirectoryHistories struct {
@@ -2952,12 +2943,10 @@ const file_internal_core_region_lease_leasepb_lease_proto_rawDesc = "" +
 	"fromUnixMs\x12\x1c\n" +
 	"\n" +
 	"to_unix_ms\x18\x03 \x01(\x03R\btoUnixMs\x12\x12\n" +
-	"\x04open\x18\x04 \x01(\bR\x04open\"\xb2\x01\n" +
+	"\x04open\x18\x04 \x01(\bR\x04open\"\x84\x01\n" +
 	"\x12WitnessedHistories\x126\n" +
 	"\x04east\x18\x01 \x01(\v2\".homeport.lease.DirectoryHistoriesR\x04east\x126\n" +
-	"\x04west\x18\x02 \x01(\v2\".homeport.lease.DirectoryHistoriesR\x04west\x12\x1f\n" +
-	"\bchecksum\x18\x03 \x01(\aH\x00R\bchecksum\x88\x01\x01B\v\n" +
-	"\t_checksum\"H\n" +
+	"\x04west\x18\x02 \x01(\v2\".homeport.lease.DirectoryHistoriesR\x04west\"H\n" +
 	"\x12DirectoryHistories\x12\x18\n" +
 	"\apresent\x18\x01 \x01(\x06R\apresent\x12\x18\n" +
 	"\aretired\x18\x02 \x03(\x06R\aretired\"\x8f\x02\n" +
@@ -3282,7 +3271,6 @@ func file_internal_core_region_lease_leasepb_lease_proto_init() {
 		return
 	}
 	file_internal_core_region_lease_leasepb_grants_proto_init()
-	file_internal_core_region_lease_leasepb_lease_proto_msgTypes[3].OneofWrappers = []any{}
 	file_internal_core_region_lease_leasepb_lease_proto_msgTypes[11].OneofWrappers = []any{
 		(*Envelope_Ask)(nil),
 		(*Envelope_RegionAnswer)(nil),

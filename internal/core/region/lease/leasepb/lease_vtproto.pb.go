@@ -170,10 +170,6 @@ func (m *WitnessedHistories) CloneVT() *WitnessedHistories {
 	r := new(WitnessedHistories)
 	r.East = m.East.CloneVT()
 	r.West = m.West.CloneVT()
-	if rhs := m.Checksum; rhs != nil {
-		tmpVal := *rhs
-		r.Checksum = &tmpVal
-	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1445,12 +1441,6 @@ func (m *WitnessedHistories) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
-	}
-	if m.Checksum != nil {
-		i -= 4
-		binary.LittleEndian.PutUint32(dAtA[i:], uint32(*m.Checksum))
-		i--
-		dAtA[i] = 0x1d
 	}
 	if m.West != nil {
 		size, err := m.West.MarshalToSizedBufferVT(dAtA[:i])
@@ -3877,9 +3867,6 @@ func (m *WitnessedHistories) SizeVT() (n int) {
 	if m.West != nil {
 		l = m.West.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
-	if m.Checksum != nil {
-		n += 5
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6486,17 +6473,6 @@ func (m *WitnessedHistories) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 3:
-			if wireType != 5 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Checksum", wireType)
-			}
-			var v uint32
-			if (iNdEx + 4) > l {
-				return io.ErrUnexpectedEOF
-			}
-			v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
-			iNdEx += 4
-			m.Checksum = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
