@@ -9,7 +9,7 @@
 While most of its voters are hung, the directory's leader appends an empty entry. If it commits nothing for 3 s, it neither asks for a lease nor answers the other region, which takes over as after a death.
 We did not go by the verdict `Hung` alone, since disks that are merely slow have it too.
 
-**Cost.** A stall of most of the directory's disks for about 10 s is a takeover, even if other cells still work. The death of those machines is one too.
+**Cost.** A stall of most of the directory's disks for 7 to 10 s is a takeover, even if other cells still work. The death of those machines is one too.
 
 **Test.** `TestADrainEndsWithoutTheNodeThatIsLeaving`, `TestARegionThatCanCommitNothingIsTakenOver`, and two stories beside it in which the lease must stay.
 
