@@ -936,6 +936,9 @@ what that cost, which test shows it and who found it.
 - [2502. A node may dump its core](bugs/2502-a-node-may-dump-its-core.md)
 - [2510. The console hid that it could not read the losses](bugs/2510-the-console-hid-that-losses-were-unread.md)
 - [2530. Python joined two answers after a signal](bugs/2530-python-joined-two-answers-after-a-signal.md)
+- [2540. A probe stopped a working region](bugs/2540-a-probe-stopped-a-working-region.md)
+- [2541. A leader was blamed for its followers' stalls](bugs/2541-a-leader-was-blamed-for-its-followers-stalls.md)
+- [2542. A leader that large packets do not reach stays](bugs/2542-a-leader-that-large-packets-do-not-reach-stays.md)
 
 ## Old words and new
 

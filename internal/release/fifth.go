@@ -36,6 +36,3 @@ const NumbersFollowMoves = fifth
 
 // ReportsOnReads has a node say that a read which was passed to it is still under way, so that its asker waits on.
 const ReportsOnReads = fifth
-
-// PaddedRollAnswers has a leader ask for a large answer now and then, to show that large packets reach it.
-const PaddedRollAnswers = fifth

@@ -17,7 +17,7 @@ up, not hung, and with all that they know of applied.
 | An entry or a roll call, for any follower's answer | Over 100 ms, four times the cell's timed waits, and the entries' size at 4 MiB a second; in more than one period in nine, until that adds up to 2 s. Only 750 ms count after each prompt answer | `Hung`, and `Sick` for a minute, or four after a relapse |
 | The same, with no answer at all | 3 s beyond their size | The same |
 
-There is no new verdict. All but the padding, below, works before an upgrade is finished.
+There is no new verdict and no new field on the wire, so it works before an upgrade is finished.
 
 | Option | Verdict |
 |---|---|
@@ -46,11 +46,13 @@ So a run of late answers counts only for 750 ms, unless it comes to 3 s with no 
 **A handover needs the network that is in question.** Three of four failed under loss, and each failure rested for 3 s. A hung leader whose invitation is not taken up now steps down. It has nothing under way by then.
 
 **A wrong MTU loses packets in both directions,** and the first cases lost only those that the leader sent. With both lost, no large write reached it, so it owed nothing: none of six was acknowledged, and it kept the lead.
-From level 5 it asks every 1.5 s for answers of 9,000 bytes to a roll call. If they are lost the connection sticks, and the rule above does the rest. That costs 6 kB a second for each follower.
+We had it ask every 1.5 s for answers of 9,000 bytes to a roll call, so that the connection would stick and the rule above do the rest. That found it, and was undone:
+the probe [stopped regions whose writes were all small](../bugs/2540-a-probe-stopped-a-working-region.md). A probe must never make a working path fail.
+
+**Peers seem ready for the first part of a stall,** since they can report it only afterwards. So a reported stall [takes back what was counted](../bugs/2541-a-leader-was-blamed-for-its-followers-stalls.md).
 
 ## What it does not do
 
 - A leader's network is tried again after a minute, and then every four, so a fault that stays costs its shards some seconds that often. Only a leader commits, so nothing else could show that it was mended.
 - If one follower is down, a leader that cannot commit stays. The other follower could not be elected without its vote, and its log is the longer.
-- A follower that cannot send large packets now loses its connection to the leader for most of the time, though its own answers are small. So it no longer makes a quorum while the other follower is down.
-- Before level 5, a leader that large packets do not reach keeps the lead.
+- A leader that large packets do not reach [keeps the lead](../bugs/2542-a-leader-that-large-packets-do-not-reach-stays.md).

@@ -51,9 +51,9 @@ var progressMutants = []mutant{
 	oneEdit("progress: have a witness that stalls count the silence again",
 		"region/witness/boot.go", "-max(heardAlone, 0)", "0 * heardAlone",
 		catcher{"test/stories/takeovers", "TestAWitnessThatStallsHalfTheTimeStillVotes"}),
-	oneEdit("progress: never try whether large packets reach a leader",
-		"raft/replica/rollcall.go", "= rollPaddingBytes, h.now", "= 0, h.now",
-		healthStory("TestALeaderThatLargePacketsDoNotReachIsReplacedWithinTenSecondsAndNamed")),
+	oneEdit("progress: blame a leader for its followers' stalls",
+		"health/progress.go", "held >= overdueAfter", "held < 0",
+		healthStory("TestALeaderIsNotBlamedForItsFollowersStalls")),
 }
 
 func init() { mutants = append(mutants, progressMutants...) }

@@ -55,6 +55,8 @@ type Peer struct {
 	Report
 	// Able says that it is up, and not Hung. Slow is its verdict.
 	Able, Slow bool
+	// HeldUp is the LongestStall of all its reports in this period. The last one may have forgotten a stall already.
+	HeldUp time.Duration
 }
 
 // Report is what a node tells its peers, for them to compare themselves with.
@@ -67,6 +69,11 @@ type Report struct {
 	Cores, SpareCores float64
 	// Withheld is that of its Situation.
 	Withheld float64
+}
+
+// LongestStall returns the longest that the node's loop or disk kept it from answering.
+func (r Report) LongestStall() time.Duration {
+	return max(r.Waits[Loop].Longest, r.Waits[Disk].Longest)
 }
 
 // Judge judges one node. The zero value is ready, and all its methods run on that node's loop.

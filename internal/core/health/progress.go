@@ -80,6 +80,10 @@ func (p *progress) review(elapsed time.Duration, own Waits, peers []Peer) (unapp
 	} else {
 		p.overdueFor = max(p.overdueFor-elapsed/overdueWeight, 0)
 	}
+	// A peer can report a stall only afterwards. By then it has been counted against this node, in whole periods.
+	if held := longestHeldUp(peers); held >= overdueAfter {
+		p.overdueFor = max(p.overdueFor-held-period, 0)
+	}
 	stalled := overdue && committing >= stalledAfter
 	if stalled || p.overdueFor == sickAfter {
 		p.distrust.extend(shortestDistrust, longestDistrust, shortestDistrust)
@@ -97,6 +101,13 @@ func (p *progress) distrusted() bool { return p.distrust.resting() }
 func commitTime(own Waits, peers []Peer) time.Duration {
 	longest := func(c Cause) time.Duration { return max(own[c].Longest, slowestOf(peers, c).Longest) }
 	return longest(Loop) + longest(Disk) + slowestOf(peers, Network).Longest
+}
+
+func longestHeldUp(peers []Peer) (longest time.Duration) {
+	for _, p := range peers {
+		longest = max(longest, p.HeldUp)
+	}
+	return longest
 }
 
 func allSlow(peers []Peer) bool {

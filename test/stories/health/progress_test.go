@@ -12,6 +12,7 @@ import (
 	"tidewell.dev/homeport/internal/core"
 	"tidewell.dev/homeport/internal/core/raft/replica"
 	"tidewell.dev/homeport/internal/machine"
+	"tidewell.dev/homeport/internal/machine/sim"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 	"tidewell.dev/homeport/test/knownissue"
 	. "tidewell.dev/homeport/test/stories"
@@ -95,27 +96,77 @@ func TestALeaderThatMakesNoProgressIsReplacedWithinTenSecondsAndNamed(t *testing
 	}
 }
 
-func TestALeaderThatLargePacketsDoNotReachIsReplacedWithinTenSecondsAndNamed(t *testing.T) {
-	c := NewCluster(t, WithOneLog)
-	sick, follower, _ := c.WithAFollower()
-	// A connection carries nothing behind such a packet, until it is replaced a second later.
+// narrowPaths loses the large packets on some paths. A connection carries nothing behind such a packet, until it is
+// replaced a second later.
+func narrowPaths(c *Cluster, narrow func(from, to machine.Peer) bool) {
 	type connection struct {
-		from machine.Peer
-		lane machine.Lane
+		from, to machine.Peer
+		lane     machine.Lane
 	}
 	stuckUntil, lost := map[connection]time.Duration{}, false
 	c.Sent = func(from machine.Sender, to machine.Peer, topic machine.Topic, body []byte) {
-		on := connection{from.Peer, topic.Lane()}
-		if to == sick.Peer && len(body) > 1500 && c.Now() >= stuckUntil[on] {
+		on := connection{from.Peer, to, topic.Lane()}
+		if from.Peer != to && narrow(from.Peer, to) && len(body) > 1500 && c.Now() >= stuckUntil[on] {
 			stuckUntil[on] = c.Now() + time.Second
 		}
-		lost = to == sick.Peer && c.Now() < stuckUntil[on]
+		lost = c.Now() < stuckUntil[on]
 	}
 	c.Blocked = func(_, _ machine.Peer) bool { return lost }
-	c.Run(10 * time.Second)
+}
+
+func TestALeaderThatLargePacketsDoNotReachIsReplacedWithinTenSecondsAndNamed(t *testing.T) {
+	knownissue.Expect(t, 2542, "that it leads is true")
+	c := NewCluster(t, WithOneLog)
+	sick, follower, _ := c.WithAFollower()
+	narrowPaths(c, func(_, to machine.Peer) bool { return to == sick.Peer })
+	writeLarge(c, follower, 10*time.Second)
 	Equal(c, "that it leads", leads(sick), false)
 	Equal(c, "the sick node", named(c, alarm.NodeSick), sick.Name)
 	Equal(c, "the error", c.DoAt(follower, Put("acme", "large", Noise(1, 16<<10), "")).GetError(), nil)
+}
+
+func TestSmallWritesGoOnOverPathsThatLoseLargePackets(t *testing.T) {
+	for name, everyPath := range map[string]bool{"the only follower's": false, "all of a region's": true} {
+		t.Run(name, func(t *testing.T) {
+			c := NewCluster(t, WithOneLog)
+			leader, follower, other := c.WithAFollower()
+			narrowPaths(c, func(from, _ machine.Peer) bool {
+				return from == follower.Peer || everyPath && from.Site == machine.East
+			})
+			if !everyPath {
+				other.Kill()
+			}
+			for i := range 100 {
+				began := c.Now()
+				Equal(c, "the error", c.DoAt(leader, Put("acme", fmt.Sprint(i), "1", "")).GetError(), nil)
+				Equal(c, "that the write was prompt", c.Now()-began < 200*time.Millisecond, true)
+				c.Run(200 * time.Millisecond)
+			}
+		})
+	}
+}
+
+func TestALeaderIsNotBlamedForItsFollowersStalls(t *testing.T) {
+	for name, stall := range map[string]struct{ begin, end func(*sim.Machine) }{
+		"of their processes": {(*sim.Machine).Pause, (*sim.Machine).Resume},
+		"of their disks":     {(*sim.Machine).HangDisk, (*sim.Machine).FreeDisk},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := NewCluster(t, WithOneLog)
+			leader, follower, other := c.WithAFollower()
+			for range 40 {
+				stall.begin(follower.Machine)
+				stall.begin(other.Machine)
+				leader.Core.Submit("test", []*pb.Request{Put("acme", "b", "1", "")}, func(*pb.Response) {})
+				c.Run(600 * time.Millisecond)
+				stall.end(follower.Machine)
+				stall.end(other.Machine)
+				c.Run(1930 * time.Millisecond)
+				Equal(c, "the sick nodes", named(c, alarm.NodeSick), "")
+			}
+			Equal(c, "that it leads", leads(leader), true)
+		})
+	}
 }
 
 func TestANetworkThatLosesEveryNodesPacketsLetsLeadershipRest(t *testing.T) {

@@ -151,7 +151,9 @@ func (h *Host) situation() health.Situation {
 			}
 			met = append(met, p)
 			c := g.elector.candidateOn(p)
-			s.Peers = append(s.Peers, health.Peer{Report: p.report, Able: p.Up() && !c.Unable, Slow: c.Slow})
+			able := p.Up() && !c.Unable
+			s.Peers = append(s.Peers, health.Peer{Report: p.report, Able: able, Slow: c.Slow, HeldUp: p.heldUp})
+			p.heldUp = 0
 		}
 	}
 	return s
@@ -186,6 +188,7 @@ func (p *peer) hearHealth(heartbeat *replicapb.NodeHeartbeat) {
 			Longest:  time.Duration(waits.LongestUs[i]) * time.Microsecond,
 		}
 	}
+	p.heldUp = max(p.heldUp, p.report.LongestStall())
 	if m := p.host.m; heartbeat.Hears == m.Self().BootID {
 		p.path.Add(m.Now().Sub(machine.Instant(heartbeat.Echo)) - time.Duration(waits.EchoHeldNs))
 	}

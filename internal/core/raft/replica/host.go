@@ -166,7 +166,6 @@ type Host struct {
 	chunksCopied uint64
 	warnOfRoomAt ticks
 	purgeLogAt   ticks
-	padRollAt    ticks
 
 	readyUntil    atomic.Int64 // an Instant
 	pressure      atomic.Pointer[Pressure]

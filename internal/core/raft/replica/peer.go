@@ -2,6 +2,7 @@ package replica
 
 import (
 	"slices"
+	"time"
 
 	"tidewell.dev/homeport/internal/core/health"
 	"tidewell.dev/homeport/internal/core/raft/replica/peers"
@@ -16,6 +17,8 @@ type peer struct {
 	host *Host
 	id   uint64
 
+	// heldUp is the longest stall that it has reported since the judge was last told.
+	heldUp time.Duration
 	// These are as its last heartbeat gave them.
 	stalled   bool
 	report    health.Report

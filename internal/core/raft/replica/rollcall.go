@@ -7,7 +7,6 @@ import (
 	"tidewell.dev/homeport/internal/core/raft/replica/peers"
 	"tidewell.dev/homeport/internal/core/raft/replica/replicapb"
 	"tidewell.dev/homeport/internal/machine"
-	"tidewell.dev/homeport/internal/release"
 	"tidewell.dev/homeport/internal/selfcheck"
 )
 
@@ -28,42 +27,27 @@ import (
 // group while it slept, and ignore all that it sends because it may be a rival (lineage.go). They are up, and follow
 // another.
 
-// A write whose packets are too large to reach the leader is never given to it, so it could not be blamed for that. Now
-// and then it therefore asks for answers that fill the largest packet of any usual network. If those are lost, so are
-// the answers behind them, and package health sees that.
-const (
-	rollPaddingBytes = 9000
-	// paddedRollEvery outlasts the second after which a stuck connection is replaced.
-	paddedRollEvery = 3 * second / 2
-)
-
-var rollPadding = make([]byte, rollPaddingBytes)
-
 // CallRoll asks the followers of the groups that this node leads whether they still follow it.
 func (h *Host) CallRoll() {
 	if h.closed {
 		return
 	}
-	question := &replicapb.RollCall{}
-	if h.now >= h.padRollAt && h.Level() >= release.PaddedRollAnswers {
-		question.PaddingBytes, h.padRollAt = rollPaddingBytes, h.now+paddedRollEvery
-	}
 	for _, p := range h.peerList {
 		follows := func(g *Group) bool { return g.lead != nil && slices.Contains(g.membership().GetVoters(), p.Name) }
 		if p.InTouch() && (p.OwesAnswer() || slices.ContainsFunc(h.sorted, follows)) {
-			p.callRoll(question)
+			p.callRoll()
 		}
 	}
 }
 
-func (p *peer) callRoll(question *replicapb.RollCall) {
+func (p *peer) callRoll() {
 	h, asked := p.host, p.host.m.Now()
 	if !p.OwesAnswer() {
 		p.askedAt = asked
 	}
 	p.Ask()
 	deadline := asked.Add(time.Duration(peers.CloggedAfter) * tick)
-	h.rollCalls.Ask(p.Address(), question, deadline, func(a *replicapb.RollAnswer) {
+	h.rollCalls.Ask(p.Address(), &replicapb.RollCall{}, deadline, func(a *replicapb.RollAnswer) {
 		if a != nil && !h.closed {
 			p.Answered()
 			h.judge.Answered(h.m.Now().Sub(asked))
@@ -72,7 +56,7 @@ func (p *peer) callRoll(question *replicapb.RollCall) {
 	})
 }
 
-func (h *Host) answerRoll(from machine.Sender, q *replicapb.RollCall, answer func(*replicapb.RollAnswer)) {
+func (h *Host) answerRoll(from machine.Sender, _ *replicapb.RollCall, answer func(*replicapb.RollAnswer)) {
 	p := h.peers[raftID(from.Name)]
 	if p == nil || p.BootID() != from.BootID {
 		answer(&replicapb.RollAnswer{})
@@ -84,8 +68,7 @@ func (h *Host) answerRoll(from machine.Sender, q *replicapb.RollCall, answer fun
 	} else if selfcheck.On() && !sameAnswer(p.rollAnswer, p.listFollowed()) {
 		panic("an invariant is violated: a group's leader or term has changed, and the answer to a roll call has not")
 	}
-	padding := rollPadding[:min(q.PaddingBytes, rollPaddingBytes)]
-	answer(&replicapb.RollAnswer{Groups: p.rollAnswer.Groups, Terms: p.rollAnswer.Terms, Padding: padding})
+	answer(p.rollAnswer)
 }
 
 // listFollowed lists the groups in which this node follows the peer.

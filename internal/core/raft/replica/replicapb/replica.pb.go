@@ -1967,9 +1967,7 @@ func (x *Handicap) GetNearlyFull() bool {
 
 // RollCall asks a node which of the sender's groups it follows.
 type RollCall struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// From feature level 5: how much padding the answer is to have.
-	PaddingBytes  uint32 `protobuf:"varint,1,opt,name=padding_bytes,json=paddingBytes,proto3" json:"padding_bytes,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2004,19 +2002,11 @@ func (*RollCall) Descriptor() ([]byte, []int) {
 	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{16}
 }
 
-func (x *RollCall) GetPaddingBytes() uint32 {
-	if x != nil {
-		return x.PaddingBytes
-	}
-	return 0
-}
-
 // RollAnswer lists those groups, and the term of each.
 type RollAnswer struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Groups        []uint32               `protobuf:"varint,1,rep,packed,name=groups,proto3" json:"groups,omitempty"`
 	Terms         []uint64               `protobuf:"varint,2,rep,packed,name=terms,proto3" json:"terms,omitempty"`
-	Padding       []byte                 `protobuf:"bytes,3,opt,name=padding,proto3" json:"padding,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2061,13 +2051,6 @@ func (x *RollAnswer) GetGroups() []uint32 {
 func (x *RollAnswer) GetTerms() []uint64 {
 	if x != nil {
 		return x.Terms
-	}
-	return nil
-}
-
-func (x *RollAnswer) GetPadding() []byte {
-	if x != nil {
-		return x.Padding
 	}
 	return nil
 }
@@ -3505,14 +3488,13 @@ const file_internal_core_raft_replica_replicapb_replica_proto_rawDesc = "" +
 	"\x04slow\x18\x04 \x01(\bR\x04slow\x12\x18\n" +
 	"\alagging\x18\x05 \x01(\bR\alagging\x12\x1f\n" +
 	"\vnearly_full\x18\x0f \x01(\bR\n" +
-	"nearlyFullJ\x04\b\x10\x10\x11J\x04\b\x11\x10\x12\"/\n" +
-	"\bRollCall\x12#\n" +
-	"\rpadding_bytes\x18\x01 \x01(\rR\fpaddingBytes\"T\n" +
+	"nearlyFullJ\x04\b\x10\x10\x11J\x04\b\x11\x10\x12\"\n" +
+	"\n" +
+	"\bRollCall\":\n" +
 	"\n" +
 	"RollAnswer\x12\x16\n" +
 	"\x06groups\x18\x01 \x03(\rR\x06groups\x12\x14\n" +
-	"\x05terms\x18\x02 \x03(\x04R\x05terms\x12\x18\n" +
-	"\apadding\x18\x03 \x01(\fR\apadding\"\xe9\x01\n" +
+	"\x05terms\x18\x02 \x03(\x04R\x05terms\"\xe9\x01\n" +
 	"\bTransfer\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x06R\x02id\x12\x1c\n" +

@@ -566,7 +566,6 @@ func (m *RollCall) CloneVT() *RollCall {
 		return (*RollCall)(nil)
 	}
 	r := new(RollCall)
-	r.PaddingBytes = m.PaddingBytes
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -592,11 +591,6 @@ func (m *RollAnswer) CloneVT() *RollAnswer {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
 		r.Terms = tmpContainer
-	}
-	if rhs := m.Padding; rhs != nil {
-		tmpBytes := make([]byte, len(rhs))
-		copy(tmpBytes, rhs)
-		r.Padding = tmpBytes
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -2915,11 +2909,6 @@ func (m *RollCall) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.PaddingBytes != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PaddingBytes))
-		i--
-		dAtA[i] = 0x8
-	}
 	return len(dAtA) - i, nil
 }
 
@@ -2952,13 +2941,6 @@ func (m *RollAnswer) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
-	}
-	if len(m.Padding) > 0 {
-		i -= len(m.Padding)
-		copy(dAtA[i:], m.Padding)
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Padding)))
-		i--
-		dAtA[i] = 0x1a
 	}
 	if len(m.Terms) > 0 {
 		var pksize2 int
@@ -4818,9 +4800,6 @@ func (m *RollCall) SizeVT() (n int) {
 	}
 	var l int
 	_ = l
-	if m.PaddingBytes != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.PaddingBytes))
-	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4844,10 +4823,6 @@ func (m *RollAnswer) SizeVT() (n int) {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
-	}
-	l = len(m.Padding)
-	if l > 0 {
-		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -9765,25 +9740,6 @@ func (m *RollCall) UnmarshalVT(dAtA []byte) error {
 			return fmt.Errorf("proto: RollCall: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
-		case 1:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field PaddingBytes", wireType)
-			}
-			m.PaddingBytes = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.PaddingBytes |= uint32(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9987,40 +9943,6 @@ func (m *RollAnswer) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field Terms", wireType)
 			}
-		case 3:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Padding", wireType)
-			}
-			var byteLen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				byteLen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if byteLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + byteLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.Padding = append(m.Padding[:0], dAtA[iNdEx:postIndex]...)
-			if m.Padding == nil {
-				m.Padding = []byte{}
-			}
-			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
