@@ -2,12 +2,14 @@ package clients
 
 import (
 	"fmt"
+	"io"
 	"net/http"
 	"net/http/httptest"
 	"net/url"
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"tidewell.dev/homeport/internal/clusterfile"
@@ -61,12 +63,15 @@ type stage struct {
 	script    []cue
 	keys      []string // the idempotency key of each request
 	lastQuery url.Values
+	ready     atomic.Bool // what /readyz says
 }
 
 func (s *stage) node(region string) []clusterfile.Node {
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if r.URL.Path == "/readyz" {
-			w.WriteHeader(http.StatusServiceUnavailable)
+			if !s.ready.Load() {
+				w.WriteHeader(http.StatusServiceUnavailable)
+			}
 			return
 		}
 		next := s.take(region, r)
@@ -74,6 +79,7 @@ func (s *stage) node(region string) []clusterfile.Node {
 			panic(http.ErrAbortHandler)
 		}
 		if next.status == silent {
+			_, _ = io.Copy(io.Discard, r.Body) // or the server would not see the client hang up
 			<-r.Context().Done()
 			return
 		}
@@ -149,6 +155,34 @@ func TestTheFarRegionDoesNotJudgeACredential(t *testing.T) {
 	play(t, []cue{
 		refuses("east", "", 503, "owner_unreachable"), refuses("west", "", 401, "unauthenticated"), saves("east", "a", 1, 1, "s"),
 	}, func(a apps, _ *stage) { a.succeed(put("k", "1")) })
+}
+
+func TestAnAvoidedOwnerIsAskedAsSoonAsACallNeedsIt(t *testing.T) {
+	hangsUp := cue{region: "east"}
+	play(t, []cue{
+		hangsUp, hangsUp, hangsUp, refuses("west", "", 503, "owner_unreachable"), saves("east", "a", 1, 1, "s"),
+	}, func(a apps, s *stage) {
+		s.ready.Store(true)
+		a.succeed(put("k", "1"))
+	})
+}
+
+func TestARegionThatCannotReachTheOwnerIsSound(t *testing.T) {
+	hangsUp := cue{region: "east"}
+	play(t, []cue{
+		hangsUp, hangsUp, refuses("east", "", 503, "owner_unreachable"), refuses("west", "", 503, "owner_unreachable"),
+		hangsUp, saves("east", "a", 1, 1, "s"),
+	}, func(a apps, _ *stage) { a.succeed(put("k", "1")) })
+}
+
+func TestWritesThatAGatewayHoldsWhileItServesOthersAreNoSilence(t *testing.T) {
+	held, saved := cue{region: "east", status: silent}, saves("east", "a", 1, 1, "s")
+	play(t, []cue{held, held, held, held, saved, held, saved}, func(a apps, _ *stage) {
+		a.failUnsure(order{Do: "crowd", Key: "k", Value: 5, TimeoutMs: 2000}, "unavailable")
+		// The crowd ends with its first error, and the rest end during this. One true silence does not lose a region.
+		a.failUnsure(order{Do: "put", Key: "k", Value: 1, TimeoutMs: 1000}, "unavailable")
+		a.succeed(put("k", "1"))
+	})
 }
 
 func TestAHigherSeqStandsOnlyForItsOwnSpan(t *testing.T) {

@@ -10,6 +10,7 @@
 // - A write whose attempt may have arrived ends as a success, or with `outcomeUnknown`.
 // - A call chooses its node only once it has a turn to send, so none waits for a node that the client has left.
 // - An unconfirmed answer is returned only after the other region has been asked, or has just been found silent.
+// - A region that cannot reach an owner is not at fault. The owner is asked whether it is ready, even if it is avoided.
 
 import { pause } from "./alarm.js";
 import type * as api from "./api.js";
@@ -94,7 +95,10 @@ export class Region {
   silent = false;
   /** The last is for the requests that a cut would hold. */
   readonly lanes = { reads: new Lane(), writes: new Lane(), far: new Lane() };
+  /** It has been asked whether it is ready since it was last trusted. */
+  probed = false;
   url: string;
+  #trustedAt = -Infinity;
   #strikes = 0;
   readonly #silentAt = new Map<string, number>();
   /** The start of the oldest request that its caller gave up on at this node. */
@@ -127,6 +131,11 @@ export class Region {
     }
     this.#strikes += strikes;
     if (strikes > 0 && this.#strikes >= strikesToAvoid) this.avoid();
+  }
+
+  /** Notes an attempt that had no answer. A lone address that has served others since only held it, as in a cut. */
+  findSilent(url: string, began: number): void {
+    if (this.urls.length > 1 || this.#trustedAt < began) this.leave(url, strikesForSilence, true);
   }
 
   /** Notes that a node has answered, if only to refuse. */
@@ -165,6 +174,8 @@ export class Region {
 
   trust(): void {
     this.avoided = false;
+    this.probed = false;
+    this.#trustedAt = performance.now();
     this.#strikes = 0;
   }
 }
@@ -217,14 +228,16 @@ export class Cluster {
     const other = this.other(local);
     if (other?.claimProbe()) return other;
     if (other === undefined || other.avoided) return local;
-    if (!local.claimProbe()) return other;
-    const origin = local.url;
-    if (await this.transport.probe(origin, "/readyz", Math.min(probePatienceMs, timeoutMs / 2), signal)) {
-      local.trust();
-      return local;
-    }
-    local.leave(origin, 1);
-    return other;
+    if (local.claimProbe()) await this.probe(local, timeoutMs, signal);
+    return local.avoided ? other : local;
+  }
+
+  /** Trusts an avoided region again if it says that it is ready. */
+  async probe(region: Region, timeoutMs: number, signal: AbortSignal | undefined): Promise<void> {
+    region.probed = true;
+    const origin = region.url;
+    if (await this.transport.probe(origin, "/readyz", Math.min(probePatienceMs, timeoutMs / 2), signal)) region.trust();
+    else region.leave(origin, 1);
   }
 }
 
@@ -268,6 +281,7 @@ class Call {
         continue;
       }
       if (!(outcome instanceof Answer)) {
+        if (outcome.error.code === "owner_unreachable") await this.#lookForOwner(this.cluster.other(region));
         await this.#pauseOrGiveUp();
         region = this.#nextRegion(outcome, region); // only now, lest a call that gives up use up a probe
       } else if (outcome.error && this.#mayAppeal(outcome)) {
@@ -313,6 +327,14 @@ class Call {
     return error;
   }
 
+  /** Only the owner can serve the call, so it does not wait until that is due. One call asks for all. */
+  async #lookForOwner(owner: Region | undefined): Promise<void> {
+    const leftMs = this.#lastRetry - performance.now();
+    if (owner?.avoided && !owner.probed && leftMs > 2 * shortestAttemptMs) {
+      await this.cluster.probe(owner, leftMs, this.request.signal);
+    }
+  }
+
   /** Returns undefined, with nothing sent, if the turn comes too late or the client has left the region meanwhile. */
   async #attemptInTurn(region: Region): Promise<Answer | Miss | undefined> {
     const { cluster, request } = this;
@@ -332,14 +354,14 @@ class Call {
 
   async #attempt(region: Region): Promise<Answer | Miss> {
     const { url } = region;
-    const due = performance.now() + this.request.waitMs;
+    const began = performance.now();
     this.request.signal?.throwIfAborted();
     try {
       const outcome = await this.#ask(region, url);
-      if (!(outcome instanceof Answer)) this.#note(outcome, region, url);
+      if (!(outcome instanceof Answer)) this.#note(outcome, region, url, began);
       return outcome;
     } catch (error) {
-      region.abandon(url, due);
+      region.abandon(url, began + this.request.waitMs);
       throw error;
     }
   }
@@ -388,7 +410,7 @@ class Call {
     return { method, origin, path, headers, body, patienceMs, deadline, signal, sent: false };
   }
 
-  #note(miss: Miss, region: Region, url: string): void {
+  #note(miss: Miss, region: Region, url: string, began: number): void {
     this.#misses++;
     if (miss.silent) this.#silences++;
     this.#asked.push(region);
@@ -401,7 +423,8 @@ class Call {
       this.cluster.cutOff.add(kindOf(this.request));
     }
     if (code === "fenced") region.avoid();
-    else if (miss.silent) region.leave(url, strikesForSilence, true);
+    else if (code === "owner_unreachable") region.trust();
+    else if (miss.silent) region.findSilent(url, began);
     else if (code === "unavailable" || !miss.fromNode) region.leave(url, 1);
     else if (thisNodeOnly.has(code)) region.leave(url, 0);
   }

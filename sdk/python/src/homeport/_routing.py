@@ -9,6 +9,7 @@ Invariants:
 - A write whose attempt may have arrived ends as a success, or with `outcome_unknown`.
 - A call chooses its node only once it has a turn to send, so none waits for a node that the client has left.
 - An unconfirmed answer is returned only after the other region has been asked, or has just been found silent.
+- A region that cannot reach an owner is not at fault. The owner is asked whether it is ready, even if it is avoided.
 
 Threads share a Cluster with no lock. A lost update only makes one call try a worse node first.
 """
@@ -104,6 +105,9 @@ class Region:
         self.next_probe = 0.0
         self.silent = False
         """No node has answered since one was found silent."""
+        self.probed = False
+        """It has been asked whether it is ready since it was last trusted."""
+        self._trusted_at = -math.inf
         self._strikes = 0
         self._silent_at = dict.fromkeys(urls, -math.inf)
         self._unanswered_since = math.inf  # the start of the oldest request that its caller gave up on at this node
@@ -128,6 +132,11 @@ class Region:
         self._strikes += strikes
         if strikes and self._strikes >= _STRIKES_TO_AVOID:
             self.avoid()
+
+    def find_silent(self, url: str, began: float) -> None:
+        """Note an attempt that had no answer. A lone address that has served others since only held it, as in a cut."""
+        if len(self.urls) > 1 or self._trusted_at < began:
+            self.leave(url, _STRIKES_FOR_SILENCE, silent=True)
 
     def hear(self, url: str) -> None:
         """Note that a node has answered, if only to refuse."""
@@ -162,6 +171,8 @@ class Region:
 
     def trust(self) -> None:
         self.avoided = False
+        self.probed = False
+        self._trusted_at = time.monotonic()
         self._strikes = 0
 
 
@@ -213,17 +224,21 @@ class Cluster:
             return other
         if other is None or other.avoided:
             return local
-        if not local.claim_probe():
-            return other
-        url = local.url
+        if local.claim_probe():
+            yield from self.probe(local, timeout)
+        return other if local.avoided else local
+
+    def probe(self, region: Region, timeout: float) -> Plan[None]:
+        """Trust an avoided region again if it says that it is ready."""
+        region.probed = True
+        url = region.url
         patience = min(_PROBE_PATIENCE, timeout / 2)
         probe = Send("GET", url, "/readyz", {}, None, patience, time.monotonic() + patience)
         reply = yield from self.transport.send(probe)
         if isinstance(reply, Reply) and reply.status == 200:
-            local.trust()
-            return local
-        local.leave(url, 1)
-        return other
+            region.trust()
+        else:
+            region.leave(url, 1)
 
 
 class _Call:
@@ -256,6 +271,8 @@ class _Call:
                 region = self._cluster.other(region) or region
                 continue
             if isinstance(outcome, _Miss):
+                if outcome.error.code == "owner_unreachable":
+                    yield from self._look_for_owner(self._cluster.other(region))
                 yield from self._pause_or_give_up()
                 region = self._next_region(outcome, region)  # only now, lest a call that gives up use up a probe
             elif self._may_appeal(outcome):
@@ -297,6 +314,12 @@ class _Call:
         if key and (self._may_be_applied or isinstance(error, HomeportError)):
             vars(error).update(outcome_unknown=self._may_be_applied, idempotency_key=key.decode())
 
+    def _look_for_owner(self, owner: Region | None) -> Plan[None]:
+        """Only the owner can serve the call, so it does not wait until that is due. One call asks for all."""
+        left = self._last_retry - time.monotonic()
+        if owner and owner.avoided and not owner.probed and left > 2 * _SHORTEST_ATTEMPT:
+            yield from self._cluster.probe(owner, left)
+
     def _attempt_in_turn(self, region: Region) -> Plan[Answer | _Miss | None]:
         """Return None, with nothing sent, if the turn comes too late or the client has left the region meanwhile.
 
@@ -321,14 +344,14 @@ class _Call:
 
     def _attempt(self, region: Region) -> Plan[Answer | _Miss]:
         url = region.url
-        due = time.monotonic() + self._request.wait
+        began = time.monotonic()
         try:
             outcome = yield from self._ask(region, url)
         except Interrupted:
-            region.abandon(url, due)
+            region.abandon(url, began + self._request.wait)
             raise
         if isinstance(outcome, _Miss):
-            self._note(outcome, region, url)
+            self._note(outcome, region, url, began)
         return outcome
 
     def _ask(self, region: Region, url: str) -> Plan[Answer | _Miss]:
@@ -369,7 +392,7 @@ class _Call:
         deadline = max(self._deadline, time.monotonic() + _SHORTEST_ATTEMPT)
         return Send(method, url, path, headers, body, patience, deadline)
 
-    def _note(self, miss: _Miss, region: Region, url: str) -> None:
+    def _note(self, miss: _Miss, region: Region, url: str, began: float) -> None:
         self._misses += 1
         self._silences += miss.silent
         self._asked.add(region)
@@ -385,8 +408,10 @@ class _Call:
             self._cluster.cut_off.add(self._request.kind)
         if code == "fenced":
             region.avoid()
+        elif code == "owner_unreachable":
+            region.trust()
         elif miss.silent:
-            region.leave(url, _STRIKES_FOR_SILENCE, silent=True)
+            region.find_silent(url, began)
         elif code == "unavailable" or not miss.from_node:
             region.leave(url, 1)
         elif code in _THIS_NODE_ONLY:
