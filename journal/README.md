@@ -940,6 +940,7 @@ what that cost, which test shows it and who found it.
 - [2541. A leader was blamed for its followers' stalls](bugs/2541-a-leader-was-blamed-for-its-followers-stalls.md)
 - [2542. A leader that large packets do not reach stays](bugs/2542-a-leader-that-large-packets-do-not-reach-stays.md)
 - [2531. Safe writes in a cut drove owned writes away](bugs/2531-safe-writes-in-a-cut-drove-owned-writes-away.md)
+- [2532. Two things that the new clients changed needlessly](bugs/2532-two-things-that-the-new-clients-changed-needlessly.md)
 
 ## Old words and new
 

@@ -1,6 +1,7 @@
 package clients
 
 import (
+	"encoding/base64"
 	"fmt"
 	"strings"
 	"testing"
@@ -44,6 +45,18 @@ func TestAFailoverIsReportedOnceAndOnlyToThoseWhoseWritesItUndid(t *testing.T) {
 	for _, session := range []apps{writers, listers, bystanders} {
 		session.receive(get("count"), `{"n": 0}`)
 	}
+}
+
+func TestASessionThatFitsACookieIsNotCompressed(t *testing.T) {
+	rows := make([]string, 40)
+	for i := range rows {
+		rows[i] = fmt.Sprintf(`["shop-%d",1,1,"fe9be54e14e24a1d","Af6b5U4T4kodAwKpOKtrPtYW7ITS5a4"]`, i)
+	}
+	cookie := base64.RawURLEncoding.EncodeToString([]byte("[" + strings.Join(rows, ",") + "]"))
+	play(t, nil, func(a apps, _ *stage) {
+		a.succeed(order{Do: "import", Value: cookie})
+		a.receive(order{Do: "export"}, fmt.Sprintf("%q", cookie))
+	})
 }
 
 func TestASessionOfAHundredTenantsFitsACookie(t *testing.T) {

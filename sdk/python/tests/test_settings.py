@@ -6,6 +6,7 @@ import pytest
 
 import homeport
 from homeport import Client
+from homeport._connection import Origin
 from homeport.testing import LocalCluster
 
 
@@ -69,3 +70,11 @@ def test_only_the_right_cluster_and_token_are_served(cluster: LocalCluster) -> N
         with Client(**right | wrong) as db, pytest.raises(error):
             db.create_tenant("stray", "east")
     assert "stray" not in [tenant["tenant"] for tenant in cluster.client().tenants()]
+
+
+@pytest.mark.parametrize(
+    ("url", "host"),
+    [("https://db.test", b"db.test"), ("http://[::1]:80", b"[::1]"), ("http://db.test:443", b"db.test:443")],
+)
+def test_the_host_header_leaves_out_the_usual_port(url: str, host: bytes) -> None:
+    assert Origin.of(url).authority == host

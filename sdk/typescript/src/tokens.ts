@@ -22,8 +22,8 @@ import type { Answer, Cluster, Region, Request } from "./routing.js";
 const tokenWaitMs = 1000;
 const questionTimeoutMs = 4000;
 const splitPauseMs = 250;
-// A cookie holds 4 kB. A shorter session stays in the form that clients of 0.4.0 read.
-const uncompressedBytes = 2000;
+// In base64 these take 4,000 of a cookie's 4,096 bytes. What fits stays in the form that clients of 0.4.0 read.
+const uncompressedBytes = 3000;
 const greatestSessionBytes = 64 << 20;
 
 /** A place in a tenant's history. The span is empty if no node has named it. */

@@ -39,8 +39,11 @@ class Origin(NamedTuple):
             raise ValueError("it has more or less than a scheme, a host and a port")
         secure = parts.scheme == "https"
         host = parts.hostname.encode("idna").decode()
-        port = parts.port or (443 if secure else 80)
-        authority = f"[{host}]:{port}" if ":" in host else f"{host}:{port}"
+        usual_port = 443 if secure else 80
+        port = parts.port or usual_port
+        authority = f"[{host}]" if ":" in host else host
+        if port != usual_port:  # A proxy may match the header against the bare name.
+            authority += f":{port}"
         return cls(secure, host, port, authority.encode())
 
 

@@ -30,7 +30,8 @@ from .errors import (
 _TOKEN_WAIT = 1.0  # seconds for which a node waits for a token's write
 _QUESTION_TIMEOUT = 4.0
 _SPLIT_PAUSE = 0.25
-_UNCOMPRESSED_BYTES = 2000  # A cookie holds 4 kB. A shorter session stays in the form that clients of 0.4.0 read.
+# In base64 these take 4,000 of a cookie's 4,096 bytes. What fits stays in the form that clients of 0.4.0 read.
+_UNCOMPRESSED_BYTES = 3000
 _GREATEST_SESSION_BYTES = 64 << 20
 
 
