@@ -14,7 +14,8 @@ import (
 	"tidewell.dev/homeport/test/releases"
 )
 
-var stories = flag.String("stories", "Replay|Epoch|PutBack|FormerDisks|OldDisksDeletes|NeitherResolves|AnIndex|Indexes|Expir|Numbers|IsDeleted",
+var stories = flag.String("stories",
+	"Replay|AnOverride|Epoch|PutBack|FormerDisks|OldDisksDeletes|NeitherResolves|AnIndex|Indexes|Expir|Numbers|IsDeleted",
 	`earlier releases' stories whose logs are applied again; "." for all`)
 
 // forgingStories make up a shard-wide dictionary. No binary that writes disk format 16 ever proposed one.
