@@ -101,3 +101,29 @@ With [the rule on overrides](../decisions/a-replay-never-makes-a-guard-true.md),
 | It looks at any replay of a write from before level 5. That was level 4 | Below level 5 the product still trusts a replay on records that only its branch has written |
 
 An item may also say `written` once another branch's guarded add has been replayed on its record. `TestABulkReplayMakesAShopsOrdersWithNoPerson` bounds what is refused needlessly at level 5. Nothing does at level 4, but for a few stories.
+
+## Since 0.4.0
+
+A second reader, which was a model, went through the changes from `a0370cc6` to `63dfa819`. It found three checks looser than needed and tightened them, and three more that stand. Nobody else has read those tightenings.
+
+| Where | What can pass now | Why | Verdict |
+|---|---|---|---|
+| `noneDue` | Any record outlives its minute, in a shard that lists lost disks | Expiry waits until such a loss is cleared ([2302](../bugs/2302-expiry-deleted-a-record-whose-time-was-put-off.md)) | **Too wide, and tightened.** About half of 20 seeds had one, and nothing cleared it. The simulator now does, and demands the minute again |
+| `restore-in-a-cut.txtar` | A restore gives an old token | A restore fails in a cut, so its token is tried after the heal, where no copy is old | **Too wide, and tightened.** It must be the token of a latest read |
+| `test/mutants` | Two planted bugs in level 4's rule of overrides are gone | The rehearsal of the new rule hides them from their stories | **Too wide, and tightened.** That rule must still apply as 0.4.0 did. The logs of those stories are now applied again, which catches both. They are not in the table of planted bugs |
+| `replayed`, `outlooks` | A needless `guard`, on a field that a discarded or unforced item wrote | A guard does not hold on what both its own branch and somebody since the fork wrote ([2463](../bugs/2463-a-hidden-retry-met-a-guard.md)) | **Wider than the rule**, which also asks for that branch and that later write. Without it 1 of 20 seeds with stock fails. In those, all doubts together withhold 19 of 180 forecasts of a pass. No wrong replay can pass |
+| `followsGuardedAdd` | A needless `written`, after another branch's guarded add was replayed | [2460](../bugs/2460-a-later-branch-reopened-an-order.md) | **Wider than the rule**, which spares an item that only adds, or that merges other fields. No hidden conflict can pass |
+| `changeIndex` | A fault in a request about an index that has no key | Each has a key now | **Covers less.** No seed sends one without |
+| `noneDue` | A record outlives its minute while an open item names it | 2302 | Stands. `checkSpared` demands that it stays, except after lost disks or a false word |
+| `noteWord` | An operator is needed after a word for the region | [2203](../bugs/2203-both-regions-wait-after-an-upgrade.md) | Stands. A machine must be missing then, and another must have restarted. It excuses only a wait |
+| `failing_seeds_test.go` | Its five seeds are now kept as seeds that pass | Two bugs were mended | Stands. 2201 and 2202 are open, and each has a test that is expected to fail |
+| `TestTheKnownIssuesAreTheTestsThatAreExpectedToFail` | A bug under "Without a test" has none | That table is new | The others are checked as before. Its 13 rows are open bugs that still lack a test |
+| `TestExpiryGoesOnAfterAReseedAndALostOneIsNotFiled`, and the story of rivals that begin with an expiry | One clears the losses first, and the other proposes its own expiries | 2302 | Stand |
+| `TestANodeIsNotReadyWithoutAReplicaThatItShouldHold` | The node is ready until the leaver dies | [2353](../bugs/2353-a-routine-move-made-a-node-unready.md) | Stands. Both answers are demanded |
+| `TestAHandOverThatKeepsFailingIsTriedLessAndLess` | It drops only the invitations, and not all of Raft's messages | A hung leader now steps down | Stands. The bound is unchanged |
+| `TestAStandingWordSparesNoVoterAsAnotherIsFirstHeard` | The silent voter is killed | [2310](../bugs/2310-a-word-left-out-a-running-node.md) | Stands. No assertion changed |
+| `backup.txtar` | Any epoch of 15 digits or more, where it was 6 | [2325](../bugs/2325-a-restore-repeated-numbers-and-epochs.md) | Stands. The epoch goes by the date |
+| `test/upgrade` | The query of a new index has `latest`, and 0.4.0's quota is set before the cut | The query is made through gateways too, and that release refuses a quota in a cut | Stand |
+
+The rest are as strict or stricter. The feed's lag has lost its second of slack and its exemption for pages that are behind. `hasStalledDisk`, `wasCreatedAgainAfterRivals` and the alarms that an upgrade might raise are gone.
+An acknowledged drop of an index must hold, and a later page of a list must say `trimmed` where it said `stranded`.
