@@ -104,7 +104,7 @@ An item may also say `written` once another branch's guarded add has been replay
 
 ## Since 0.4.0
 
-A second reader, which was a model, went through the changes from `a0370cc6` to `63dfa819`. It found three checks looser than needed and tightened them, and three more that stand. Nobody else has read those tightenings.
+A second reader, which was a model, went through the changes from `a0370cc6` to `a1cc5fa7`. It found three checks looser than needed and tightened them, and three more that stand. Nobody else has read those tightenings.
 
 | Where | What can pass now | Why | Verdict |
 |---|---|---|---|
@@ -122,6 +122,7 @@ A second reader, which was a model, went through the changes from `a0370cc6` to 
 | `TestANodeIsNotReadyWithoutAReplicaThatItShouldHold` | The node is ready until the leaver dies | [2353](../bugs/2353-a-routine-move-made-a-node-unready.md) | Stands. Both answers are demanded |
 | `TestAHandOverThatKeepsFailingIsTriedLessAndLess` | It drops only the invitations, and not all of Raft's messages | A hung leader now steps down | Stands. The bound is unchanged |
 | `TestAStandingWordSparesNoVoterAsAnotherIsFirstHeard` | The silent voter is killed | [2310](../bugs/2310-a-word-left-out-a-running-node.md) | Stands. No assertion changed |
+| `TestALeaderThatLargePacketsDoNotReach…` | It is expected to fail, and its planted bug is gone | Its fix stopped a region whose writes were all small, and was undone | Stands. The assertions are unchanged, and [2542](../bugs/2542-a-leader-that-large-packets-do-not-reach-stays.md) is open |
 | `backup.txtar` | Any epoch of 15 digits or more, where it was 6 | [2325](../bugs/2325-a-restore-repeated-numbers-and-epochs.md) | Stands. The epoch goes by the date |
 | `test/upgrade` | The query of a new index has `latest`, and 0.4.0's quota is set before the cut | The query is made through gateways too, and that release refuses a quota in a cut | Stand |
 
