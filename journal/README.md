@@ -941,6 +941,11 @@ what that cost, which test shows it and who found it.
 - [2542. A leader that large packets do not reach stays](bugs/2542-a-leader-that-large-packets-do-not-reach-stays.md)
 - [2531. Safe writes in a cut drove owned writes away](bugs/2531-safe-writes-in-a-cut-drove-owned-writes-away.md)
 - [2532. Two things that the new clients changed needlessly](bugs/2532-two-things-that-the-new-clients-changed-needlessly.md)
+- [2520. A restore said that it kept an order, and deleted it](bugs/2520-a-restore-said-it-kept-an-order-that-it-deleted.md)
+- [2521. A restore booked a seat twice, and dropped the unique index](bugs/2521-a-restore-dropped-a-unique-index-for-a-replay.md)
+- [2522. A corrected restore disowned a write that was in force](bugs/2522-a-corrected-restore-disowned-a-write.md)
+- [2523. A replayed restore disowned the survivor's writes](bugs/2523-a-replayed-restore-disowned-the-survivors-writes.md)
+- [2524. A replayed restore misses the writes that were replayed with it](bugs/2524-a-replayed-restore-misses-replayed-writes.md)
 
 ## Old words and new
 

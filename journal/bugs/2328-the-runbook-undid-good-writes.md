@@ -8,6 +8,8 @@
 
 **What is left.** Until the upgrade is finished, such a repeat is still confirmed. A replayed write that a restore keeps has its repeat refused too, with the advice to read first.
 
+Later: [2522](2522-a-corrected-restore-disowned-a-write.md), [2523](2523-a-replayed-restore-disowned-the-survivors-writes.md).
+
 **Cost.** One more write for a restored tenant, and one more read for each repeat.
 
 **Test.** `TestTheRunbookIsFollowedWordForWordWhileBuyersWrite`, which runs the page's commands.

@@ -40,6 +40,15 @@ Deleting and creating the tenant would end its credentials. So one with a lower 
 Making such a repeat a new write would replace an idempotency record, which the ledger matches with stranded writes. Refusing every repeat from before the restore would also refuse orders
 that stand. So the restore names a run of seqs, and only those are refused.
 
+That first design only ever added runs, and called each repeat `not_applied`. A tester sold twice with it, after a restore that corrected another.
+
+| Option | Why not, or why |
+|---|---|
+| Only call the outcome unknown | Needed anyway, since a restore may die halfway. But a write that is plainly in force would stay refused |
+| Cut the earlier runs when a restore begins | It may die before the write is back |
+| Cut them when it ends | A third restore, to a time between the two, needs the run that was cut |
+| **Keep every run, with the seqs at which its restore began and ended** | Chosen. A repeat goes back through them, and passes over those that a later, ended restore has undone |
+
 ## Mending the archive
 
 | Option | Why not, or why |

@@ -1616,6 +1616,8 @@ type Next struct {
 	RestoresAbove uint64 `protobuf:"varint,4,opt,name=restores_above,json=restoresAbove,proto3" json:"restores_above,omitempty"`
 	// For a restore, in place of all the above: it is about to undo these writes, whose repeats are then refused.
 	RestoreUndoes *Seqs `protobuf:"bytes,5,opt,name=restore_undoes,json=restoreUndoes,proto3" json:"restore_undoes,omitempty"`
+	// With the restore_undoes that it began with: the restore has put every record back just as it was before those.
+	RestoreEnded  bool `protobuf:"varint,6,opt,name=restore_ended,json=restoreEnded,proto3" json:"restore_ended,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1685,11 +1687,20 @@ func (x *Next) GetRestoreUndoes() *Seqs {
 	return nil
 }
 
+func (x *Next) GetRestoreEnded() bool {
+	if x != nil {
+		return x.RestoreEnded
+	}
+	return false
+}
+
 // Seqs are some writes of a tenant in a row, both ends included.
 type Seqs struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	First         uint64                 `protobuf:"varint,1,opt,name=first,proto3" json:"first,omitempty"`
-	Last          uint64                 `protobuf:"varint,2,opt,name=last,proto3" json:"last,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	First uint64                 `protobuf:"varint,1,opt,name=first,proto3" json:"first,omitempty"`
+	Last  uint64                 `protobuf:"varint,2,opt,name=last,proto3" json:"last,omitempty"`
+	// No write of a later epoch is among them. A takeover gives the seqs of stranded writes to others.
+	Epoch         uint64 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1734,6 +1745,13 @@ func (x *Seqs) GetFirst() uint64 {
 func (x *Seqs) GetLast() uint64 {
 	if x != nil {
 		return x.Last
+	}
+	return 0
+}
+
+func (x *Seqs) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
 	}
 	return 0
 }
@@ -3560,16 +3578,18 @@ const file_homeportv1_data_proto_rawDesc = "" +
 	"\x02if\x18\b \x01(\fH\x01R\x02if\x88\x01\x01\x12%\n" +
 	"\x04next\x18\t \x01(\v2\x11.homeport.v1.NextR\x04nextB\v\n" +
 	"\t_if_matchB\x05\n" +
-	"\x03_if\"\xaf\x01\n" +
+	"\x03_if\"\xd4\x01\n" +
 	"\x04Next\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\tR\bsequence\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\tR\x04path\x12\x16\n" +
 	"\x06number\x18\x03 \x01(\x04R\x06number\x12%\n" +
 	"\x0erestores_above\x18\x04 \x01(\x04R\rrestoresAbove\x128\n" +
-	"\x0erestore_undoes\x18\x05 \x01(\v2\x11.homeport.v1.SeqsR\rrestoreUndoes\"0\n" +
+	"\x0erestore_undoes\x18\x05 \x01(\v2\x11.homeport.v1.SeqsR\rrestoreUndoes\x12#\n" +
+	"\rrestore_ended\x18\x06 \x01(\bR\frestoreEnded\"F\n" +
 	"\x04Seqs\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x12\n" +
-	"\x04last\x18\x02 \x01(\x04R\x04last\"g\n" +
+	"\x04last\x18\x02 \x01(\x04R\x04last\x12\x14\n" +
+	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\"g\n" +
 	"\x03Add\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x0e\n" +
 	"\x02by\x18\x02 \x01(\x12R\x02by\x12\x15\n" +

@@ -322,7 +322,7 @@ func followTheRunbook(t *testing.T, c *harness.Cluster, dir string) {
 	if said := string(homeport(t, c, "restore", dir, "--at", before, "--yes")); !strings.Contains(said, "acme as of seq 2\n") {
 		t.Errorf("the restore said:\n%s", said)
 	}
-	if mended := homeport(t, c, "export", "acme"); !bytes.Equal(mended, bytes.Replace(good, []byte(`"seq":2`), []byte(`"seq":6`), 1)) {
+	if mended := homeport(t, c, "export", "acme"); !bytes.Equal(mended, bytes.Replace(good, []byte(`"seq":2`), []byte(`"seq":7`), 1)) {
 		t.Errorf("the tenant is\n%s, and was\n%s", mended, good)
 	}
 

@@ -230,6 +230,23 @@ func TestARestoreKeepsOrNamesTheEarlierWritesThatWereReplayedLater(t *testing.T)
 	}
 }
 
+func TestARestoreThatCorrectsAnotherConfirmsRepeatsAgain(t *testing.T) {
+	t.Parallel()
+	c, ctx := harness.Start(t, local.Options{Shards: 1, RTT: 2 * time.Millisecond}), t.Context()
+	homeport(t, c, "tenant", "create", "acme", "--home", "east")
+	homeport(t, c, "put", "acme", "stock", fmt.Sprintf(`{"n":%d}`, crates), "--both")
+	a := startArchiver(t, c, t.TempDir())
+	tooEarly := momentBetweenWrites()
+	c.Must(placeOrder(ctx, c.Client(), "sale"))
+	right := momentBetweenWrites()
+	a.awaitPast(right)
+	for _, at := range []time.Time{tooEarly, right} {
+		homeport(t, c, "restore", a.dir, "--at", past.Spell(at.UnixMilli()), "--tenant", "acme", "--yes")
+	}
+	c.Must(placeOrder(ctx, c.Client(), "sale"))
+	demandSoundShop(t, c, 1)
+}
+
 func TestTheToolsFindEachObstacleBeforeTheyWrite(t *testing.T) {
 	t.Parallel()
 	c, dir := harness.Start(t, local.Options{Shards: 1, RTT: 2 * time.Millisecond}), t.TempDir()

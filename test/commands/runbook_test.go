@@ -151,7 +151,8 @@ func TestTheRunbookIsFollowedWordForWordWhileBuyersWrite(t *testing.T) {
 
 	follow(strings.TrimSpace(whole) + " --yes") // An operator would be asked.
 	demandSoundShop(t, c, 2)
-	if err := placeOrder(ctx, shop, "later-0"); !errors.Is(err, client.ErrIdempotencyMismatch) {
+	if err := placeOrder(ctx, shop, "later-0"); !errors.Is(err, client.ErrIdempotencyMismatch) ||
+		!client.OutcomeUnknown(err) {
 		t.Errorf("the repeat of an order that the restore undid got %v", err)
 	}
 	c.Must(placeOrder(ctx, shop, "order-1")) // This repeat is of an order that stands.

@@ -48,6 +48,26 @@ var restoreMutants = []mutant{
 		catcher{"test/commands", "TestTheRunbookIsFollowedWordForWordWhileBuyersWrite"},
 	},
 	{
+		"restore: take no earlier restore back",
+		[]edit{{"shard/apply/idempotency_restores.go", "restore.Began > asOf", "false"}},
+		catcher{"test/stories/ordering", "TestARepeatFollowsTheRestoresThatTheRecordsComeFrom"},
+	},
+	{
+		"restore: name the survivor's writes",
+		[]edit{{"shard/apply/idempotency_restores.go", " && write.Epoch <= run.Epoch", ""}},
+		catcher{"test/stories/ordering", "TestAReplayedRestoreNamesNoWriteOfTheSurvivor"},
+	},
+	{
+		"restore: keep a write that was superseded",
+		[]edit{{"../operate/archive/replays.go", "item.State != replayed || ", ""}},
+		catcher{"internal/operate/archive", "TestAWriteThatWasMadeAgainLaterIsKeptOnceOrNotAtAll"},
+	},
+	{
+		"restore: keep a replay that an index refuses",
+		[]edit{{"../operate/archive/outlook.go", "!rows.allows(before, after)", "rows == nil"}},
+		catcher{"internal/operate/archive", "TestAReplayThatAUniqueIndexRefusesIsNamedAndTheIndexStays"},
+	},
+	{
 		"archive: delete a generation by its beginning alone",
 		[]edit{{"../operate/archive/follow/prune.go", "generations[i+1:]) < reach", "generations[i+1:]) < 0*reach"}},
 		catcher{"internal/operate/archive/follow", "TestWhatWasCaughtUpOnAfterAStopIsKept"},

@@ -35,7 +35,7 @@ func newIndexRows(d *pb.IndexDefinition) *indexRows {
 
 // valuesOf returns nil for a record that is not in the index.
 func (r *indexRows) valuesOf(key string, document []byte) ([]byte, error) {
-	if !strings.HasPrefix(key, r.definition.Prefix) {
+	if len(document) == 0 || !strings.HasPrefix(key, r.definition.Prefix) {
 		return nil, nil
 	}
 	r.picked = r.picker.Pick(r.picked, document)
@@ -82,4 +82,33 @@ func (r *indexRows) addAll(records map[string][]byte) error {
 		}
 	}
 	return nil
+}
+
+// only returns the rows of just some records.
+func (r *indexRows) only(records documents) (*indexRows, error) {
+	rows := newIndexRows(r.definition)
+	return rows, rows.addAll(records)
+}
+
+// allows reports whether some records that were added may change.
+func (r *indexRows) allows(before, after documents) bool {
+	freed, _ := r.only(before)
+	needed, err := r.only(after)
+	for hash := range needed.taken {
+		_, taken := r.taken[hash]
+		if _, own := freed.taken[hash]; taken && !own {
+			return false
+		}
+	}
+	return err == nil
+}
+
+// replace makes a change that the index allows.
+func (r *indexRows) replace(before, after documents) {
+	freed, _ := r.only(before)
+	for hash := range freed.taken {
+		delete(r.taken, hash)
+	}
+	r.bytes -= freed.bytes
+	_ = r.addAll(after)
 }

@@ -82,7 +82,7 @@ func (c Cluster) Foresee(ctx context.Context, b *Backup, plan *Plan) (*Outlook, 
 		o.tenants[tenant] = g
 	}
 	c.lookAtTenants(ctx, b, plan, o.tenants)
-	if err := errors.Join(b.keepRemade(o.tenants), b.tryIndexes(o.tenants), ctx.Err()); err != nil {
+	if err := errors.Join(b.tryRecords(o.tenants), ctx.Err()); err != nil {
 		return nil, err
 	}
 	if o.cluster.isCut() && slices.ContainsFunc(slices.Collect(maps.Values(o.tenants)), (*goal).needsLink) {
@@ -153,23 +153,37 @@ func (b *Backup) eachSlice(goals map[string]*goal, wanted func(*goal) bool, take
 	})
 }
 
-// keepRemade makes the writes of replays.go on the saved records.
-func (b *Backup) keepRemade(goals map[string]*goal) error {
-	return b.eachSlice(goals, func(g *goal) bool { return len(g.remade) > 0 }, func(g *goal, s *slice) {
+// tryRecords works out each tenant's indexes and amended records. The saved records alone decide which indexes it
+// gets, and a write of replays.go must then fit those.
+func (b *Backup) tryRecords(goals map[string]*goal) error {
+	for _, g := range goals {
+		g.chooseIndexes()
+	}
+	var tried map[string]*indexRows
+	wanted := func(g *goal) bool { return len(g.own.Indexes)+len(g.remade) > 0 }
+	return b.eachSlice(goals, wanted, func(g *goal, s *slice) {
 		if s.start == "" {
-			g.amended = namedBy(g.remade)
+			g.amended, tried = namedBy(g.remade), map[string]*indexRows{}
+			for name, definition := range g.own.Indexes {
+				tried[name] = newIndexRows(definition)
+			}
 		}
 		g.amended.takeFrom(s)
+		g.tryIndexes(tried, s.records)
 		if s.end == "" {
-			g.amend(b.ExactTime)
+			g.amend(tried, b.ExactTime)
+			for _, rows := range tried {
+				g.rowBytes += rows.bytes
+			}
 		}
 	})
 }
 
-func (g *goal) amend(exactTime bool) {
+// amend makes the writes of replays.go on the saved records.
+func (g *goal) amend(indexes map[string]*indexRows, exactTime bool) {
 	var kept, undone []string
 	for _, item := range g.remade {
-		if g.amended.keep(item, exactTime) {
+		if g.own.hasStranded(item) || g.keep(item, indexes, exactTime) {
 			kept = append(kept, item.Id)
 		} else {
 			undone = append(undone, item.Id)
@@ -187,31 +201,34 @@ func (g *goal) amend(exactTime bool) {
 	}
 }
 
-// tryIndexes takes from each tenant the indexes that would fail on its records. Such an index was still being built
-// when it was saved.
-func (b *Backup) tryIndexes(goals map[string]*goal) error {
-	for _, g := range goals {
-		g.chooseIndexes()
+// keep is documents.keep for a write that every index must allow.
+func (g *goal) keep(item *pb.StrandedWrite, indexes map[string]*indexRows, exactTime bool) bool {
+	before, after := g.amended.of(item), g.amended.of(item)
+	if !after.keep(item, exactTime) {
+		return false
 	}
-	var tried map[string]*indexRows
-	indexed := func(g *goal) bool { return len(g.own.Indexes) > 0 }
-	return b.eachSlice(goals, indexed, func(g *goal, s *slice) {
-		if s.start == "" {
-			tried = map[string]*indexRows{}
-			for name, definition := range g.own.Indexes {
-				tried[name] = newIndexRows(definition)
-			}
+	for _, rows := range indexes {
+		if !rows.allows(before, after) {
+			return false
 		}
-		g.amended.giveTo(s)
-		g.rowBytes = 0
-		for _, name := range g.own.Indexes.names() {
-			if err := tried[name].addAll(s.records); err != nil {
-				g.note("it does not get the index %s, which would fail on %v", name, err)
-				delete(g.own.Indexes, name)
-			}
-			g.rowBytes += tried[name].bytes
+	}
+	for _, rows := range indexes {
+		rows.replace(before, after)
+	}
+	maps.Copy(g.amended, after)
+	return true
+}
+
+// tryIndexes takes from a tenant the indexes that would fail on some saved records. Such an index was still being
+// built when it was saved.
+func (g *goal) tryIndexes(tried map[string]*indexRows, records map[string][]byte) {
+	for _, name := range g.own.Indexes.names() {
+		if err := tried[name].addAll(records); err != nil {
+			g.note("it does not get the index %s, which would fail on %v", name, err)
+			delete(g.own.Indexes, name)
+			delete(tried, name)
 		}
-	})
+	}
 }
 
 // chooseIndexes gives the goal a map of its own. A release that saved no numbers saved no indexes either, so after its

@@ -65,6 +65,15 @@ func namedBy(items []*pb.StrandedWrite) documents {
 	return named
 }
 
+// of returns a copy of those that a write names.
+func (d documents) of(item *pb.StrandedWrite) documents {
+	some := namedBy([]*pb.StrandedWrite{item})
+	for key := range some {
+		some[key] = d[key]
+	}
+	return some
+}
+
 // takeFrom copies those that a slice has.
 func (d documents) takeFrom(s *slice) {
 	for key := range d {
@@ -87,26 +96,31 @@ func (d documents) giveTo(s *slice) {
 	}
 }
 
+// hasStranded reports whether a tenant was saved with a write, before a takeover stranded that.
+func (l *line) hasStranded(item *pb.StrandedWrite) bool {
+	return !item.OutcomeUnknown && item.Epoch == l.Epoch && 0 < item.Seq && item.Seq <= l.Seq
+}
+
 // keep reports whether the records have a write, after making it if that is safe. A backup's file is not of one exact
 // time, so it may have the write already. Only records that are just as the write found them show that it has not.
+//
+// Records that look like the write's may be a rival's. That is as good only if a replay would leave just the same.
+// The ledger does not say what a write that superseded another has made, so nothing shows that the records have that.
 func (d documents) keep(item *pb.StrandedWrite, exactTime bool) bool {
-	if item.Emptied || item.Incomplete || item.BeforeUnknown || item.BeforeOmitted {
+	if item.State != replayed || item.Emptied || item.Incomplete || item.BeforeUnknown || item.BeforeOmitted {
 		return false
 	}
 	asFound := map[string]bool{}
-	allAsFound, allAsLeft, hasCreated := true, true, false
+	allAsFound, allAsLeft := true, true
 	for _, op := range item.Ops {
 		asFound[op.Key] = bytes.Equal(d[op.Key], op.Before)
 		allAsFound = allAsFound && asFound[op.Key]
 		allAsLeft = allAsLeft && bytes.Equal(d[op.Key], op.Value)
-		hasCreated = hasCreated || len(op.Before) == 0 && len(op.Value) > 0 && len(d[op.Key]) > 0
 	}
 	switch {
-	case allAsLeft && (len(item.Asked) == 0 || hasCreated): // Another write's add may have left the same sum.
+	case allAsLeft && len(item.Asked) == 0:
 		return true
-	case item.State != replayed && hasCreated: // Its client had made it again, and the ledger learned of that later.
-		return true
-	case item.State != replayed || !allAsFound && (len(item.Asked) == 0 || !exactTime):
+	case !allAsFound && (len(item.Asked) == 0 || !exactTime):
 		return false
 	case len(item.Asked) > 0:
 		return d.workOut(item.Asked, asFound)

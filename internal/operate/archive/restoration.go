@@ -19,8 +19,8 @@ type restoration struct {
 	*restorer
 	*goal
 	failed bool
-	// namedUndone says that nameUndoneWrites has been done.
-	namedUndone bool
+	// undone is what nameUndoneWrites has named, or nil.
+	undone *pb.Seqs
 
 	tenant *pb.Tenant
 	reader *client.Client
@@ -80,6 +80,9 @@ func (t *restoration) restore(ctx context.Context, s *slice) error {
 		return err
 	}
 	if err := t.change(ctx, kept, s.records); err != nil || s.end != "" {
+		return err
+	}
+	if err := t.declareEnd(ctx); err != nil {
 		return err
 	}
 	if err := t.settle(ctx, t.tenant, &t.own); err != nil {
@@ -262,15 +265,29 @@ func (t *restoration) change(ctx context.Context, present, wanted map[string][]b
 // nameUndoneWrites comes before the first change of a record. It has the cluster refuse the repeats of the writes that
 // came after the backup, which would otherwise be confirmed though nothing is left of them.
 func (t *restoration) nameUndoneWrites(ctx context.Context) error {
-	undone := &pb.Seqs{First: 1, Last: t.tenant.Seq}
+	undone := &pb.Seqs{First: 1, Last: t.tenant.Seq, Epoch: t.tenant.Epoch}
 	if t.inPlace {
 		undone.First = min(t.own.Seq, t.lastSavedSeq()) + 1
 	}
-	if t.namedUndone || undone.First > undone.Last {
+	if t.undone != nil || undone.First > undone.Last {
 		return nil
 	}
-	t.namedUndone = true
-	_, err := t.commitTo(ctx, t.tenant, []*pb.Op{{Next: &pb.Next{RestoreUndoes: undone}}})
+	t.undone = undone
+	return t.declare(ctx, &pb.Next{RestoreUndoes: undone})
+}
+
+// declareEnd comes after the last change of a record. It has the cluster confirm again the repeats of the writes that
+// an earlier restore undid and this one has brought back. Those are known only if the saved records are exactly what
+// one of the tenant's own writes left.
+func (t *restoration) declareEnd(ctx context.Context) error {
+	if t.undone == nil || !t.inPlace || !t.backup.ExactTime || t.lastSavedSeq() < t.own.Seq {
+		return nil
+	}
+	return t.declare(ctx, &pb.Next{RestoreUndoes: t.undone, RestoreEnded: true})
+}
+
+func (t *restoration) declare(ctx context.Context, what *pb.Next) error {
+	_, err := t.commitTo(ctx, t.tenant, []*pb.Op{{Next: what}})
 	if errors.Is(err, client.ErrConflict) || errors.Is(err, client.ErrInvalid) {
 		return nil // The upgrade is not finished, or the node runs the previous release.
 	}

@@ -1,6 +1,7 @@
 package apply
 
 import (
+	"math"
 	"slices"
 
 	"tidewell.dev/homeport/internal/core/shard/keyspace"
@@ -13,30 +14,49 @@ import (
 // confirmed. So a restore first names those writes, in an operation that only release.UndoneByRestore allows. They are
 // kept with the tenant's numbers, which are replicated, retracted and deleted with it.
 
-// mostUndoneRuns are told apart. The oldest two are then joined, which refuses more repeats and never fewer.
-const mostUndoneRuns = 16
+// mostRestores are told apart. The oldest two are then joined, which refuses more repeats and never fewer.
+const mostRestores = 16
 
-// noteUndone takes nil for an operation that names none.
-func noteUndone(n *shardpb.Numbers, run *pb.Seqs) {
-	if run == nil {
-		return
+// noteRestore takes any operation of a tenant's next write.
+func noteRestore(n *shardpb.Numbers, next *pb.Next, t *keyspace.Row) {
+	switch run := next.RestoreUndoes; {
+	case run == nil:
+	case !next.RestoreEnded:
+		n.Restores = append(n.Restores, &shardpb.TenantRestore{Undoes: run.CloneVT(), Began: t.Seq + 1})
+	case len(n.Restores) > 0 && run.Epoch == t.Epoch: // Otherwise a takeover may have stranded some of its writes.
+		if last := n.Restores[len(n.Restores)-1]; last.Undoes.First == run.First && last.Undoes.Last == run.Last {
+			last.Ended = t.Seq + 1
+		}
 	}
-	n.Undone = append(n.Undone, &pb.Seqs{First: run.First, Last: run.Last})
-	if len(n.Undone) > mostUndoneRuns {
-		oldest, next := n.Undone[0], n.Undone[1]
-		n.Undone = n.Undone[1:]
-		n.Undone[0] = &pb.Seqs{First: min(oldest.First, next.First), Last: max(oldest.Last, next.Last)}
+	if len(n.Restores) > mostRestores {
+		a, b := n.Restores[0].Undoes, n.Restores[1].Undoes
+		both := &pb.Seqs{First: min(a.First, b.First), Last: max(a.Last, b.Last), Epoch: max(a.Epoch, b.Epoch)}
+		n.Restores[1] = &shardpb.TenantRestore{Undoes: both, Began: n.Restores[0].Began}
+		n.Restores = n.Restores[1:]
 	}
 }
 
+// isUndoneByRestore goes back through the restores that the records come from. One that has ended has also undone the
+// restores that began after the time to which it went back.
 func (c *Change) isUndoneByRestore(tenant string, write *keyspace.IdempotencyRecord) bool {
 	var n shardpb.Numbers
 	c.Load(c.Named(schema.Sequences, tenant), &n)
-	hasWrite := func(run *pb.Seqs) bool { return run.First <= write.Seq && write.Seq <= run.Last }
-	return slices.ContainsFunc(n.Undone, hasWrite)
+	asOf := uint64(math.MaxUint64)
+	for _, restore := range slices.Backward(n.Restores) {
+		switch run := restore.Undoes; {
+		case restore.Began > asOf:
+		case run.First <= write.Seq && write.Seq <= run.Last && write.Epoch <= run.Epoch:
+			return true
+		case restore.Ended != 0 && restore.Ended <= asOf:
+			asOf = run.First - 1
+		}
+	}
+	return false
 }
 
+// errUndoneByRestore leaves the outcome open. The restore may have stopped halfway, or have kept the write as a replay,
+// or its backup may have been taken while the write was made.
 func errUndoneByRestore() *pb.Error {
-	return pb.Errorf(pb.Code_CODE_IDEMPOTENCY_MISMATCH, "the tenant has been restored to a time before the write that "+
-		"had this idempotency key; read the records, and use a new key if you still want the write")
+	return pb.Unknownf(pb.Code_CODE_IDEMPOTENCY_MISMATCH, "a restore of the tenant may have undone the write that had "+
+		"this idempotency key; read the records, and use a new key only if they lack the write")
 }

@@ -42,7 +42,7 @@ func (c *Change) takeNumbers(w *rules.Working) (*shardpb.NumbersChange, *pb.Erro
 		name := op.Next.Sequence
 		if name == "" {
 			now.Shift = max(now.Shift, op.Next.RestoresAbove)
-			noteUndone(now, op.Next.RestoreUndoes)
+			noteRestore(now, op.Next, c.current(w.Tenant))
 			continue
 		}
 		if counts[name] == nil {

@@ -4578,8 +4578,8 @@ type Numbers struct {
 	Delivered     uint64 `protobuf:"varint,8,opt,name=delivered,proto3" json:"delivered,omitempty"`
 	Awaited       uint64 `protobuf:"varint,9,opt,name=awaited,proto3" json:"awaited,omitempty"`
 	AwaitedOffset uint64 `protobuf:"varint,10,opt,name=awaited_offset,json=awaitedOffset,proto3" json:"awaited_offset,omitempty"`
-	// The writes that restores have undone, oldest restore first.
-	Undone        []*homeportv1.Seqs `protobuf:"bytes,11,rep,name=undone,proto3" json:"undone,omitempty"`
+	// The tenant's restores, oldest first.
+	Restores      []*TenantRestore `protobuf:"bytes,11,rep,name=restores,proto3" json:"restores,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4684,11 +4684,73 @@ func (x *Numbers) GetAwaitedOffset() uint64 {
 	return 0
 }
 
-func (x *Numbers) GetUndone() []*homeportv1.Seqs {
+func (x *Numbers) GetRestores() []*TenantRestore {
 	if x != nil {
-		return x.Undone
+		return x.Restores
 	}
 	return nil
+}
+
+// TenantRestore says which writes a restore has undone.
+type TenantRestore struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Undoes *homeportv1.Seqs       `protobuf:"bytes,1,opt,name=undoes,proto3" json:"undoes,omitempty"`
+	// The seqs of the writes that began and ended it. It has no end unless it is known to have put everything back.
+	Began         uint64 `protobuf:"varint,2,opt,name=began,proto3" json:"began,omitempty"`
+	Ended         uint64 `protobuf:"varint,3,opt,name=ended,proto3" json:"ended,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TenantRestore) Reset() {
+	*x = TenantRestore{}
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[39]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TenantRestore) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TenantRestore) ProtoMessage() {}
+
+func (x *TenantRestore) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[39]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TenantRestore.ProtoReflect.Descriptor instead.
+func (*TenantRestore) Descriptor() ([]byte, []int) {
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{39}
+}
+
+func (x *TenantRestore) GetUndoes() *homeportv1.Seqs {
+	if x != nil {
+		return x.Undoes
+	}
+	return nil
+}
+
+func (x *TenantRestore) GetBegan() uint64 {
+	if x != nil {
+		return x.Began
+	}
+	return 0
+}
+
+func (x *TenantRestore) GetEnded() uint64 {
+	if x != nil {
+		return x.Ended
+	}
+	return 0
 }
 
 // NumbersChange has a write's changes of the table of sequences, with what they replace.
@@ -4705,7 +4767,7 @@ type NumbersChange struct {
 
 func (x *NumbersChange) Reset() {
 	*x = NumbersChange{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[39]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4717,7 +4779,7 @@ func (x *NumbersChange) String() string {
 func (*NumbersChange) ProtoMessage() {}
 
 func (x *NumbersChange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[39]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4730,7 +4792,7 @@ func (x *NumbersChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NumbersChange.ProtoReflect.Descriptor instead.
 func (*NumbersChange) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{39}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *NumbersChange) GetWas() *Numbers {
@@ -4765,7 +4827,7 @@ type CountChange struct {
 
 func (x *CountChange) Reset() {
 	*x = CountChange{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[40]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4777,7 +4839,7 @@ func (x *CountChange) String() string {
 func (*CountChange) ProtoMessage() {}
 
 func (x *CountChange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[40]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4790,7 +4852,7 @@ func (x *CountChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CountChange.ProtoReflect.Descriptor instead.
 func (*CountChange) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{40}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *CountChange) GetSequence() string {
@@ -4837,7 +4899,7 @@ type Mark struct {
 
 func (x *Mark) Reset() {
 	*x = Mark{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[41]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4849,7 +4911,7 @@ func (x *Mark) String() string {
 func (*Mark) ProtoMessage() {}
 
 func (x *Mark) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[41]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4862,7 +4924,7 @@ func (x *Mark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mark.ProtoReflect.Descriptor instead.
 func (*Mark) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{41}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Mark) GetClient() uint64 {
@@ -4942,7 +5004,7 @@ type MarkChange struct {
 
 func (x *MarkChange) Reset() {
 	*x = MarkChange{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[42]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4954,7 +5016,7 @@ func (x *MarkChange) String() string {
 func (*MarkChange) ProtoMessage() {}
 
 func (x *MarkChange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[42]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4967,7 +5029,7 @@ func (x *MarkChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarkChange.ProtoReflect.Descriptor instead.
 func (*MarkChange) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{42}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *MarkChange) GetName() []byte {
@@ -5010,7 +5072,7 @@ type KeyedRequest struct {
 
 func (x *KeyedRequest) Reset() {
 	*x = KeyedRequest{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[43]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5022,7 +5084,7 @@ func (x *KeyedRequest) String() string {
 func (*KeyedRequest) ProtoMessage() {}
 
 func (x *KeyedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[43]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5035,7 +5097,7 @@ func (x *KeyedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyedRequest.ProtoReflect.Descriptor instead.
 func (*KeyedRequest) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{43}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *KeyedRequest) GetKeyHash() []byte {
@@ -5067,7 +5129,7 @@ type Setting struct {
 
 func (x *Setting) Reset() {
 	*x = Setting{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[44]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5079,7 +5141,7 @@ func (x *Setting) String() string {
 func (*Setting) ProtoMessage() {}
 
 func (x *Setting) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[44]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5092,7 +5154,7 @@ func (x *Setting) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Setting.ProtoReflect.Descriptor instead.
 func (*Setting) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{44}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Setting) GetTenant() string {
@@ -5159,7 +5221,7 @@ type Decision struct {
 
 func (x *Decision) Reset() {
 	*x = Decision{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[45]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5171,7 +5233,7 @@ func (x *Decision) String() string {
 func (*Decision) ProtoMessage() {}
 
 func (x *Decision) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[45]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5184,7 +5246,7 @@ func (x *Decision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decision.ProtoReflect.Descriptor instead.
 func (*Decision) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{45}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Decision) GetOrigin() homeportv1.Region {
@@ -5330,7 +5392,7 @@ type KeyList struct {
 
 func (x *KeyList) Reset() {
 	*x = KeyList{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[46]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5342,7 +5404,7 @@ func (x *KeyList) String() string {
 func (*KeyList) ProtoMessage() {}
 
 func (x *KeyList) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[46]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5355,7 +5417,7 @@ func (x *KeyList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyList.ProtoReflect.Descriptor instead.
 func (*KeyList) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{46}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *KeyList) GetStart() []byte {
@@ -5431,7 +5493,7 @@ type FirstStranded struct {
 
 func (x *FirstStranded) Reset() {
 	*x = FirstStranded{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[47]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5443,7 +5505,7 @@ func (x *FirstStranded) String() string {
 func (*FirstStranded) ProtoMessage() {}
 
 func (x *FirstStranded) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[47]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5456,7 +5518,7 @@ func (x *FirstStranded) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FirstStranded.ProtoReflect.Descriptor instead.
 func (*FirstStranded) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{47}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *FirstStranded) GetEpoch() uint64 {
@@ -5491,7 +5553,7 @@ type Undo struct {
 
 func (x *Undo) Reset() {
 	*x = Undo{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[48]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5503,7 +5565,7 @@ func (x *Undo) String() string {
 func (*Undo) ProtoMessage() {}
 
 func (x *Undo) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[48]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5516,7 +5578,7 @@ func (x *Undo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Undo.ProtoReflect.Descriptor instead.
 func (*Undo) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{48}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *Undo) GetBefore() [][]byte {
@@ -5571,7 +5633,7 @@ type Handover struct {
 
 func (x *Handover) Reset() {
 	*x = Handover{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[49]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5583,7 +5645,7 @@ func (x *Handover) String() string {
 func (*Handover) ProtoMessage() {}
 
 func (x *Handover) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[49]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5596,7 +5658,7 @@ func (x *Handover) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Handover.ProtoReflect.Descriptor instead.
 func (*Handover) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{49}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *Handover) GetTenant() string {
@@ -5698,7 +5760,7 @@ type Resolution struct {
 
 func (x *Resolution) Reset() {
 	*x = Resolution{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[50]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5710,7 +5772,7 @@ func (x *Resolution) String() string {
 func (*Resolution) ProtoMessage() {}
 
 func (x *Resolution) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[50]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5723,7 +5785,7 @@ func (x *Resolution) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resolution.ProtoReflect.Descriptor instead.
 func (*Resolution) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{50}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *Resolution) GetItem() []byte {
@@ -5797,7 +5859,7 @@ type Beneath struct {
 
 func (x *Beneath) Reset() {
 	*x = Beneath{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[51]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5809,7 +5871,7 @@ func (x *Beneath) String() string {
 func (*Beneath) ProtoMessage() {}
 
 func (x *Beneath) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[51]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5822,7 +5884,7 @@ func (x *Beneath) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Beneath.ProtoReflect.Descriptor instead.
 func (*Beneath) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{51}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *Beneath) GetSeq() uint64 {
@@ -5894,7 +5956,7 @@ type Item struct {
 
 func (x *Item) Reset() {
 	*x = Item{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[52]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5906,7 +5968,7 @@ func (x *Item) String() string {
 func (*Item) ProtoMessage() {}
 
 func (x *Item) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[52]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5919,7 +5981,7 @@ func (x *Item) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Item.ProtoReflect.Descriptor instead.
 func (*Item) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{52}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *Item) GetWrite() *Entry {
@@ -6120,7 +6182,7 @@ type Diverged struct {
 
 func (x *Diverged) Reset() {
 	*x = Diverged{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[53]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6132,7 +6194,7 @@ func (x *Diverged) String() string {
 func (*Diverged) ProtoMessage() {}
 
 func (x *Diverged) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[53]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6145,7 +6207,7 @@ func (x *Diverged) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Diverged.ProtoReflect.Descriptor instead.
 func (*Diverged) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{53}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *Diverged) GetGroupEnd() uint64 {
@@ -6188,7 +6250,7 @@ type ItemOutline struct {
 
 func (x *ItemOutline) Reset() {
 	*x = ItemOutline{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[54]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6200,7 +6262,7 @@ func (x *ItemOutline) String() string {
 func (*ItemOutline) ProtoMessage() {}
 
 func (x *ItemOutline) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[54]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6213,7 +6275,7 @@ func (x *ItemOutline) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ItemOutline.ProtoReflect.Descriptor instead.
 func (*ItemOutline) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{54}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *ItemOutline) GetWrite() []byte {
@@ -6255,7 +6317,7 @@ type Watch struct {
 
 func (x *Watch) Reset() {
 	*x = Watch{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[55]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6267,7 +6329,7 @@ func (x *Watch) String() string {
 func (*Watch) ProtoMessage() {}
 
 func (x *Watch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[55]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6280,7 +6342,7 @@ func (x *Watch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Watch.ProtoReflect.Descriptor instead.
 func (*Watch) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{55}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *Watch) GetPeriods() []*WatchPeriod {
@@ -6335,7 +6397,7 @@ type WatchPeriod struct {
 
 func (x *WatchPeriod) Reset() {
 	*x = WatchPeriod{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[56]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6347,7 +6409,7 @@ func (x *WatchPeriod) String() string {
 func (*WatchPeriod) ProtoMessage() {}
 
 func (x *WatchPeriod) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[56]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6360,7 +6422,7 @@ func (x *WatchPeriod) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchPeriod.ProtoReflect.Descriptor instead.
 func (*WatchPeriod) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{56}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *WatchPeriod) GetTerm() uint64 {
@@ -6413,7 +6475,7 @@ type Fork struct {
 
 func (x *Fork) Reset() {
 	*x = Fork{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[57]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6425,7 +6487,7 @@ func (x *Fork) String() string {
 func (*Fork) ProtoMessage() {}
 
 func (x *Fork) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[57]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6438,7 +6500,7 @@ func (x *Fork) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fork.ProtoReflect.Descriptor instead.
 func (*Fork) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{57}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *Fork) GetTerm() uint64 {
@@ -6479,7 +6541,7 @@ type SameKeyItems struct {
 
 func (x *SameKeyItems) Reset() {
 	*x = SameKeyItems{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[58]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6491,7 +6553,7 @@ func (x *SameKeyItems) String() string {
 func (*SameKeyItems) ProtoMessage() {}
 
 func (x *SameKeyItems) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[58]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6504,7 +6566,7 @@ func (x *SameKeyItems) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SameKeyItems.ProtoReflect.Descriptor instead.
 func (*SameKeyItems) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{58}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *SameKeyItems) GetItems() [][]byte {
@@ -6667,7 +6729,7 @@ type State struct {
 
 func (x *State) Reset() {
 	*x = State{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[59]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6679,7 +6741,7 @@ func (x *State) String() string {
 func (*State) ProtoMessage() {}
 
 func (x *State) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[59]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6692,7 +6754,7 @@ func (x *State) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use State.ProtoReflect.Descriptor instead.
 func (*State) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{59}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *State) GetShardState() *ownership.ShardState {
@@ -7281,7 +7343,7 @@ type Leftover struct {
 
 func (x *Leftover) Reset() {
 	*x = Leftover{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[60]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7293,7 +7355,7 @@ func (x *Leftover) String() string {
 func (*Leftover) ProtoMessage() {}
 
 func (x *Leftover) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[60]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7306,7 +7368,7 @@ func (x *Leftover) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Leftover.ProtoReflect.Descriptor instead.
 func (*Leftover) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{60}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *Leftover) GetTenant() string {
@@ -7338,7 +7400,7 @@ type Replay struct {
 
 func (x *Replay) Reset() {
 	*x = Replay{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[61]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7350,7 +7412,7 @@ func (x *Replay) String() string {
 func (*Replay) ProtoMessage() {}
 
 func (x *Replay) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[61]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7363,7 +7425,7 @@ func (x *Replay) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Replay.ProtoReflect.Descriptor instead.
 func (*Replay) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{61}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *Replay) GetAfter() uint64 {
@@ -7398,7 +7460,7 @@ type LogEnds struct {
 
 func (x *LogEnds) Reset() {
 	*x = LogEnds{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[62]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7410,7 +7472,7 @@ func (x *LogEnds) String() string {
 func (*LogEnds) ProtoMessage() {}
 
 func (x *LogEnds) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[62]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7423,7 +7485,7 @@ func (x *LogEnds) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogEnds.ProtoReflect.Descriptor instead.
 func (*LogEnds) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{62}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *LogEnds) GetEast() uint64 {
@@ -7455,7 +7517,7 @@ type KeyAges struct {
 
 func (x *KeyAges) Reset() {
 	*x = KeyAges{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[63]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7467,7 +7529,7 @@ func (x *KeyAges) String() string {
 func (*KeyAges) ProtoMessage() {}
 
 func (x *KeyAges) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[63]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7480,7 +7542,7 @@ func (x *KeyAges) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyAges.ProtoReflect.Descriptor instead.
 func (*KeyAges) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{63}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *KeyAges) GetOldThrough() uint64 {
@@ -7516,7 +7578,7 @@ type KeyDoubts struct {
 
 func (x *KeyDoubts) Reset() {
 	*x = KeyDoubts{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[64]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7528,7 +7590,7 @@ func (x *KeyDoubts) String() string {
 func (*KeyDoubts) ProtoMessage() {}
 
 func (x *KeyDoubts) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[64]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7541,7 +7603,7 @@ func (x *KeyDoubts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyDoubts.ProtoReflect.Descriptor instead.
 func (*KeyDoubts) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{64}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *KeyDoubts) GetThrough() *LogEnds {
@@ -7578,7 +7640,7 @@ type KeyBracket struct {
 
 func (x *KeyBracket) Reset() {
 	*x = KeyBracket{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[65]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7590,7 +7652,7 @@ func (x *KeyBracket) String() string {
 func (*KeyBracket) ProtoMessage() {}
 
 func (x *KeyBracket) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[65]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7603,7 +7665,7 @@ func (x *KeyBracket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyBracket.ProtoReflect.Descriptor instead.
 func (*KeyBracket) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{65}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *KeyBracket) GetFirst() uint64 {
@@ -7640,7 +7702,7 @@ type GenerationEnd struct {
 
 func (x *GenerationEnd) Reset() {
 	*x = GenerationEnd{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[66]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7652,7 +7714,7 @@ func (x *GenerationEnd) String() string {
 func (*GenerationEnd) ProtoMessage() {}
 
 func (x *GenerationEnd) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[66]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7665,7 +7727,7 @@ func (x *GenerationEnd) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GenerationEnd.ProtoReflect.Descriptor instead.
 func (*GenerationEnd) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{66}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *GenerationEnd) GetGeneration() uint32 {
@@ -7701,7 +7763,7 @@ type HeldGenerations struct {
 
 func (x *HeldGenerations) Reset() {
 	*x = HeldGenerations{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[67]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7713,7 +7775,7 @@ func (x *HeldGenerations) String() string {
 func (*HeldGenerations) ProtoMessage() {}
 
 func (x *HeldGenerations) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[67]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7726,7 +7788,7 @@ func (x *HeldGenerations) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeldGenerations.ProtoReflect.Descriptor instead.
 func (*HeldGenerations) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{67}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *HeldGenerations) GetTerm() uint64 {
@@ -7768,7 +7830,7 @@ type TakeoverRecord struct {
 
 func (x *TakeoverRecord) Reset() {
 	*x = TakeoverRecord{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[68]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7780,7 +7842,7 @@ func (x *TakeoverRecord) String() string {
 func (*TakeoverRecord) ProtoMessage() {}
 
 func (x *TakeoverRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[68]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7793,7 +7855,7 @@ func (x *TakeoverRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TakeoverRecord.ProtoReflect.Descriptor instead.
 func (*TakeoverRecord) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{68}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *TakeoverRecord) GetTerm() uint64 {
@@ -7877,7 +7939,7 @@ type OrderRecord struct {
 
 func (x *OrderRecord) Reset() {
 	*x = OrderRecord{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[69]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7889,7 +7951,7 @@ func (x *OrderRecord) String() string {
 func (*OrderRecord) ProtoMessage() {}
 
 func (x *OrderRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[69]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7902,7 +7964,7 @@ func (x *OrderRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OrderRecord.ProtoReflect.Descriptor instead.
 func (*OrderRecord) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{69}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *OrderRecord) GetOrder() uint64 {
@@ -7998,7 +8060,7 @@ type Milestone struct {
 
 func (x *Milestone) Reset() {
 	*x = Milestone{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[70]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8010,7 +8072,7 @@ func (x *Milestone) String() string {
 func (*Milestone) ProtoMessage() {}
 
 func (x *Milestone) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[70]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8023,7 +8085,7 @@ func (x *Milestone) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Milestone.ProtoReflect.Descriptor instead.
 func (*Milestone) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{70}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *Milestone) GetAgeMs() uint64 {
@@ -8091,7 +8153,7 @@ type LossRecord struct {
 
 func (x *LossRecord) Reset() {
 	*x = LossRecord{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[71]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8103,7 +8165,7 @@ func (x *LossRecord) String() string {
 func (*LossRecord) ProtoMessage() {}
 
 func (x *LossRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[71]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8116,7 +8178,7 @@ func (x *LossRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LossRecord.ProtoReflect.Descriptor instead.
 func (*LossRecord) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{71}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *LossRecord) GetSerial() uint64 {
@@ -8184,7 +8246,7 @@ type Losses struct {
 
 func (x *Losses) Reset() {
 	*x = Losses{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[72]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8196,7 +8258,7 @@ func (x *Losses) String() string {
 func (*Losses) ProtoMessage() {}
 
 func (x *Losses) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[72]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8209,7 +8271,7 @@ func (x *Losses) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Losses.ProtoReflect.Descriptor instead.
 func (*Losses) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{72}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *Losses) GetRecords() []*LossRecord {
@@ -8229,7 +8291,7 @@ type ClearLosses struct {
 
 func (x *ClearLosses) Reset() {
 	*x = ClearLosses{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[73]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8241,7 +8303,7 @@ func (x *ClearLosses) String() string {
 func (*ClearLosses) ProtoMessage() {}
 
 func (x *ClearLosses) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[73]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8254,7 +8316,7 @@ func (x *ClearLosses) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClearLosses.ProtoReflect.Descriptor instead.
 func (*ClearLosses) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{73}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *ClearLosses) GetIds() []string {
@@ -8282,7 +8344,7 @@ type TenantDictionary struct {
 
 func (x *TenantDictionary) Reset() {
 	*x = TenantDictionary{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[74]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8294,7 +8356,7 @@ func (x *TenantDictionary) String() string {
 func (*TenantDictionary) ProtoMessage() {}
 
 func (x *TenantDictionary) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[74]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8307,7 +8369,7 @@ func (x *TenantDictionary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TenantDictionary.ProtoReflect.Descriptor instead.
 func (*TenantDictionary) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{74}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{75}
 }
 
 func (x *TenantDictionary) GetTenant() string {
@@ -8339,7 +8401,7 @@ type ClaimRule struct {
 
 func (x *ClaimRule) Reset() {
 	*x = ClaimRule{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[75]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8351,7 +8413,7 @@ func (x *ClaimRule) String() string {
 func (*ClaimRule) ProtoMessage() {}
 
 func (x *ClaimRule) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[75]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8364,7 +8426,7 @@ func (x *ClaimRule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClaimRule.ProtoReflect.Descriptor instead.
 func (*ClaimRule) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{75}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{76}
 }
 
 func (x *ClaimRule) GetMargin() uint64 {
@@ -8409,7 +8471,7 @@ type Claims struct {
 
 func (x *Claims) Reset() {
 	*x = Claims{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[76]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8421,7 +8483,7 @@ func (x *Claims) String() string {
 func (*Claims) ProtoMessage() {}
 
 func (x *Claims) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[76]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8434,7 +8496,7 @@ func (x *Claims) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Claims.ProtoReflect.Descriptor instead.
 func (*Claims) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{76}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{77}
 }
 
 func (x *Claims) GetKept() []string {
@@ -8473,7 +8535,7 @@ type SetIndex struct {
 
 func (x *SetIndex) Reset() {
 	*x = SetIndex{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[77]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8485,7 +8547,7 @@ func (x *SetIndex) String() string {
 func (*SetIndex) ProtoMessage() {}
 
 func (x *SetIndex) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[77]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8498,7 +8560,7 @@ func (x *SetIndex) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetIndex.ProtoReflect.Descriptor instead.
 func (*SetIndex) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{77}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{78}
 }
 
 func (x *SetIndex) GetTenant() string {
@@ -8552,7 +8614,7 @@ type IndexRequest struct {
 
 func (x *IndexRequest) Reset() {
 	*x = IndexRequest{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[78]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[79]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8564,7 +8626,7 @@ func (x *IndexRequest) String() string {
 func (*IndexRequest) ProtoMessage() {}
 
 func (x *IndexRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[78]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[79]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8577,7 +8639,7 @@ func (x *IndexRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexRequest.ProtoReflect.Descriptor instead.
 func (*IndexRequest) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{78}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{79}
 }
 
 func (x *IndexRequest) GetAsked() []*homeportv1.NamedIndex {
@@ -8626,7 +8688,7 @@ type IndexStep struct {
 
 func (x *IndexStep) Reset() {
 	*x = IndexStep{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[79]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[80]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8638,7 +8700,7 @@ func (x *IndexStep) String() string {
 func (*IndexStep) ProtoMessage() {}
 
 func (x *IndexStep) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[79]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[80]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8651,7 +8713,7 @@ func (x *IndexStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexStep.ProtoReflect.Descriptor instead.
 func (*IndexStep) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{79}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{80}
 }
 
 func (x *IndexStep) GetRecords() uint32 {
@@ -8703,7 +8765,7 @@ type Expire struct {
 
 func (x *Expire) Reset() {
 	*x = Expire{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[80]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[81]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8715,7 +8777,7 @@ func (x *Expire) String() string {
 func (*Expire) ProtoMessage() {}
 
 func (x *Expire) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[80]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[81]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8728,7 +8790,7 @@ func (x *Expire) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Expire.ProtoReflect.Descriptor instead.
 func (*Expire) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{80}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{81}
 }
 
 func (x *Expire) GetTenant() string {
@@ -8762,7 +8824,7 @@ type Indexes struct {
 
 func (x *Indexes) Reset() {
 	*x = Indexes{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[81]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[82]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8774,7 +8836,7 @@ func (x *Indexes) String() string {
 func (*Indexes) ProtoMessage() {}
 
 func (x *Indexes) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[81]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[82]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8787,7 +8849,7 @@ func (x *Indexes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Indexes.ProtoReflect.Descriptor instead.
 func (*Indexes) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{81}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{82}
 }
 
 func (x *Indexes) GetAll() []*Index {
@@ -8829,7 +8891,7 @@ type Index struct {
 
 func (x *Index) Reset() {
 	*x = Index{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[82]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[83]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8841,7 +8903,7 @@ func (x *Index) String() string {
 func (*Index) ProtoMessage() {}
 
 func (x *Index) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[82]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[83]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8854,7 +8916,7 @@ func (x *Index) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Index.ProtoReflect.Descriptor instead.
 func (*Index) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{82}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{83}
 }
 
 func (x *Index) GetId() uint32 {
@@ -8974,7 +9036,7 @@ type IndexChanges struct {
 
 func (x *IndexChanges) Reset() {
 	*x = IndexChanges{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[83]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[84]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8986,7 +9048,7 @@ func (x *IndexChanges) String() string {
 func (*IndexChanges) ProtoMessage() {}
 
 func (x *IndexChanges) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[83]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[84]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8999,7 +9061,7 @@ func (x *IndexChanges) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexChanges.ProtoReflect.Descriptor instead.
 func (*IndexChanges) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{83}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{84}
 }
 
 func (x *IndexChanges) GetChanges() []*Indexing {
@@ -9063,7 +9125,7 @@ type IndexDecision struct {
 
 func (x *IndexDecision) Reset() {
 	*x = IndexDecision{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[84]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[85]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9075,7 +9137,7 @@ func (x *IndexDecision) String() string {
 func (*IndexDecision) ProtoMessage() {}
 
 func (x *IndexDecision) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[84]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[85]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9088,7 +9150,7 @@ func (x *IndexDecision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexDecision.ProtoReflect.Descriptor instead.
 func (*IndexDecision) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{84}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{85}
 }
 
 func (x *IndexDecision) GetTenant() *Identity {
@@ -9155,7 +9217,7 @@ type Indexing struct {
 
 func (x *Indexing) Reset() {
 	*x = Indexing{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[85]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[86]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9167,7 +9229,7 @@ func (x *Indexing) String() string {
 func (*Indexing) ProtoMessage() {}
 
 func (x *Indexing) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[85]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[86]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9180,7 +9242,7 @@ func (x *Indexing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Indexing.ProtoReflect.Descriptor instead.
 func (*Indexing) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{85}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{86}
 }
 
 func (x *Indexing) GetWas() *Index {
@@ -9221,7 +9283,7 @@ type IndexRows struct {
 
 func (x *IndexRows) Reset() {
 	*x = IndexRows{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[86]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[87]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9233,7 +9295,7 @@ func (x *IndexRows) String() string {
 func (*IndexRows) ProtoMessage() {}
 
 func (x *IndexRows) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[86]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[87]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9246,7 +9308,7 @@ func (x *IndexRows) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexRows.ProtoReflect.Descriptor instead.
 func (*IndexRows) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{86}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{87}
 }
 
 func (x *IndexRows) GetRemoved() []*IndexRow {
@@ -9274,7 +9336,7 @@ type IndexRow struct {
 
 func (x *IndexRow) Reset() {
 	*x = IndexRow{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[87]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[88]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9286,7 +9348,7 @@ func (x *IndexRow) String() string {
 func (*IndexRow) ProtoMessage() {}
 
 func (x *IndexRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[87]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[88]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9299,7 +9361,7 @@ func (x *IndexRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexRow.ProtoReflect.Descriptor instead.
 func (*IndexRow) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{87}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{88}
 }
 
 func (x *IndexRow) GetKey() []byte {
@@ -9327,7 +9389,7 @@ type Histories_QuotaNote struct {
 
 func (x *Histories_QuotaNote) Reset() {
 	*x = Histories_QuotaNote{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[88]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[89]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9339,7 +9401,7 @@ func (x *Histories_QuotaNote) String() string {
 func (*Histories_QuotaNote) ProtoMessage() {}
 
 func (x *Histories_QuotaNote) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[88]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[89]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9783,7 +9845,7 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\aresults\x18\x02 \x01(\fR\aresults\x12#\n" +
 	"\rnumbered_from\x18\x03 \x01(\x04R\fnumberedFrom\x12\x1f\n" +
 	"\vnumbered_at\x18\x04 \x01(\x04R\n" +
-	"numberedAt\"\xeb\x02\n" +
+	"numberedAt\"\xfb\x02\n" +
 	"\aNumbers\x12\x14\n" +
 	"\x05shift\x18\x01 \x01(\x04R\x05shift\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1f\n" +
@@ -9798,8 +9860,12 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\tdelivered\x18\b \x01(\x04R\tdelivered\x12\x18\n" +
 	"\aawaited\x18\t \x01(\x04R\aawaited\x12%\n" +
 	"\x0eawaited_offset\x18\n" +
-	" \x01(\x04R\rawaitedOffset\x12)\n" +
-	"\x06undone\x18\v \x03(\v2\x11.homeport.v1.SeqsR\x06undone\"\x9a\x01\n" +
+	" \x01(\x04R\rawaitedOffset\x129\n" +
+	"\brestores\x18\v \x03(\v2\x1d.homeport.shard.TenantRestoreR\brestores\"f\n" +
+	"\rTenantRestore\x12)\n" +
+	"\x06undoes\x18\x01 \x01(\v2\x11.homeport.v1.SeqsR\x06undoes\x12\x14\n" +
+	"\x05began\x18\x02 \x01(\x04R\x05began\x12\x14\n" +
+	"\x05ended\x18\x03 \x01(\x04R\x05ended\"\x9a\x01\n" +
 	"\rNumbersChange\x12)\n" +
 	"\x03was\x18\x01 \x01(\v2\x17.homeport.shard.NumbersR\x03was\x12)\n" +
 	"\x03now\x18\x02 \x01(\v2\x17.homeport.shard.NumbersR\x03now\x123\n" +
@@ -10305,7 +10371,7 @@ func file_internal_core_shard_shardpb_shard_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_core_shard_shardpb_shard_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_core_shard_shardpb_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 89)
+var file_internal_core_shard_shardpb_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 90)
 var file_internal_core_shard_shardpb_shard_proto_goTypes = []any{
 	(Kind)(0),                          // 0: homeport.shard.Kind
 	(Purge_Stage)(0),                   // 1: homeport.shard.Purge.Stage
@@ -10348,75 +10414,76 @@ var file_internal_core_shard_shardpb_shard_proto_goTypes = []any{
 	(*LogPurge)(nil),                   // 38: homeport.shard.LogPurge
 	(*Asked)(nil),                      // 39: homeport.shard.Asked
 	(*Numbers)(nil),                    // 40: homeport.shard.Numbers
-	(*NumbersChange)(nil),              // 41: homeport.shard.NumbersChange
-	(*CountChange)(nil),                // 42: homeport.shard.CountChange
-	(*Mark)(nil),                       // 43: homeport.shard.Mark
-	(*MarkChange)(nil),                 // 44: homeport.shard.MarkChange
-	(*KeyedRequest)(nil),               // 45: homeport.shard.KeyedRequest
-	(*Setting)(nil),                    // 46: homeport.shard.Setting
-	(*Decision)(nil),                   // 47: homeport.shard.Decision
-	(*KeyList)(nil),                    // 48: homeport.shard.KeyList
-	(*FirstStranded)(nil),              // 49: homeport.shard.FirstStranded
-	(*Undo)(nil),                       // 50: homeport.shard.Undo
-	(*Handover)(nil),                   // 51: homeport.shard.Handover
-	(*Resolution)(nil),                 // 52: homeport.shard.Resolution
-	(*Beneath)(nil),                    // 53: homeport.shard.Beneath
-	(*Item)(nil),                       // 54: homeport.shard.Item
-	(*Diverged)(nil),                   // 55: homeport.shard.Diverged
-	(*ItemOutline)(nil),                // 56: homeport.shard.ItemOutline
-	(*Watch)(nil),                      // 57: homeport.shard.Watch
-	(*WatchPeriod)(nil),                // 58: homeport.shard.WatchPeriod
-	(*Fork)(nil),                       // 59: homeport.shard.Fork
-	(*SameKeyItems)(nil),               // 60: homeport.shard.SameKeyItems
-	(*State)(nil),                      // 61: homeport.shard.State
-	(*Leftover)(nil),                   // 62: homeport.shard.Leftover
-	(*Replay)(nil),                     // 63: homeport.shard.Replay
-	(*LogEnds)(nil),                    // 64: homeport.shard.LogEnds
-	(*KeyAges)(nil),                    // 65: homeport.shard.KeyAges
-	(*KeyDoubts)(nil),                  // 66: homeport.shard.KeyDoubts
-	(*KeyBracket)(nil),                 // 67: homeport.shard.KeyBracket
-	(*GenerationEnd)(nil),              // 68: homeport.shard.GenerationEnd
-	(*HeldGenerations)(nil),            // 69: homeport.shard.HeldGenerations
-	(*TakeoverRecord)(nil),             // 70: homeport.shard.TakeoverRecord
-	(*OrderRecord)(nil),                // 71: homeport.shard.OrderRecord
-	(*Milestone)(nil),                  // 72: homeport.shard.Milestone
-	(*LossRecord)(nil),                 // 73: homeport.shard.LossRecord
-	(*Losses)(nil),                     // 74: homeport.shard.Losses
-	(*ClearLosses)(nil),                // 75: homeport.shard.ClearLosses
-	(*TenantDictionary)(nil),           // 76: homeport.shard.TenantDictionary
-	(*ClaimRule)(nil),                  // 77: homeport.shard.ClaimRule
-	(*Claims)(nil),                     // 78: homeport.shard.Claims
-	(*SetIndex)(nil),                   // 79: homeport.shard.SetIndex
-	(*IndexRequest)(nil),               // 80: homeport.shard.IndexRequest
-	(*IndexStep)(nil),                  // 81: homeport.shard.IndexStep
-	(*Expire)(nil),                     // 82: homeport.shard.Expire
-	(*Indexes)(nil),                    // 83: homeport.shard.Indexes
-	(*Index)(nil),                      // 84: homeport.shard.Index
-	(*IndexChanges)(nil),               // 85: homeport.shard.IndexChanges
-	(*IndexDecision)(nil),              // 86: homeport.shard.IndexDecision
-	(*Indexing)(nil),                   // 87: homeport.shard.Indexing
-	(*IndexRows)(nil),                  // 88: homeport.shard.IndexRows
-	(*IndexRow)(nil),                   // 89: homeport.shard.IndexRow
-	(*Histories_QuotaNote)(nil),        // 90: homeport.shard.Histories.QuotaNote
-	(*homeportv1.CommitRequest)(nil),   // 91: homeport.v1.CommitRequest
-	(*homeportv1.DeletionStep)(nil),    // 92: homeport.v1.DeletionStep
-	(*homeportv1.TenantScope)(nil),     // 93: homeport.v1.TenantScope
-	(homeportv1.Region)(0),             // 94: homeport.v1.Region
-	(*homeportv1.SetQuotaRequest)(nil), // 95: homeport.v1.SetQuotaRequest
-	(*homeportv1.ResolveRequest)(nil),  // 96: homeport.v1.ResolveRequest
-	(*homeportv1.ReplayStep)(nil),      // 97: homeport.v1.ReplayStep
-	(*ownership.ShardState)(nil),       // 98: homeport.ownership.ShardState
-	(*homeportv1.Tenant)(nil),          // 99: homeport.v1.Tenant
-	(*homeportv1.Op)(nil),              // 100: homeport.v1.Op
-	(*homeportv1.LossWindow)(nil),      // 101: homeport.v1.LossWindow
-	(*homeportv1.Seqs)(nil),            // 102: homeport.v1.Seqs
-	(homeportv1.StrandedState)(0),      // 103: homeport.v1.StrandedState
-	(*homeportv1.Loss)(nil),            // 104: homeport.v1.Loss
-	(*homeportv1.IndexDefinition)(nil), // 105: homeport.v1.IndexDefinition
-	(*homeportv1.NamedIndex)(nil),      // 106: homeport.v1.NamedIndex
+	(*TenantRestore)(nil),              // 41: homeport.shard.TenantRestore
+	(*NumbersChange)(nil),              // 42: homeport.shard.NumbersChange
+	(*CountChange)(nil),                // 43: homeport.shard.CountChange
+	(*Mark)(nil),                       // 44: homeport.shard.Mark
+	(*MarkChange)(nil),                 // 45: homeport.shard.MarkChange
+	(*KeyedRequest)(nil),               // 46: homeport.shard.KeyedRequest
+	(*Setting)(nil),                    // 47: homeport.shard.Setting
+	(*Decision)(nil),                   // 48: homeport.shard.Decision
+	(*KeyList)(nil),                    // 49: homeport.shard.KeyList
+	(*FirstStranded)(nil),              // 50: homeport.shard.FirstStranded
+	(*Undo)(nil),                       // 51: homeport.shard.Undo
+	(*Handover)(nil),                   // 52: homeport.shard.Handover
+	(*Resolution)(nil),                 // 53: homeport.shard.Resolution
+	(*Beneath)(nil),                    // 54: homeport.shard.Beneath
+	(*Item)(nil),                       // 55: homeport.shard.Item
+	(*Diverged)(nil),                   // 56: homeport.shard.Diverged
+	(*ItemOutline)(nil),                // 57: homeport.shard.ItemOutline
+	(*Watch)(nil),                      // 58: homeport.shard.Watch
+	(*WatchPeriod)(nil),                // 59: homeport.shard.WatchPeriod
+	(*Fork)(nil),                       // 60: homeport.shard.Fork
+	(*SameKeyItems)(nil),               // 61: homeport.shard.SameKeyItems
+	(*State)(nil),                      // 62: homeport.shard.State
+	(*Leftover)(nil),                   // 63: homeport.shard.Leftover
+	(*Replay)(nil),                     // 64: homeport.shard.Replay
+	(*LogEnds)(nil),                    // 65: homeport.shard.LogEnds
+	(*KeyAges)(nil),                    // 66: homeport.shard.KeyAges
+	(*KeyDoubts)(nil),                  // 67: homeport.shard.KeyDoubts
+	(*KeyBracket)(nil),                 // 68: homeport.shard.KeyBracket
+	(*GenerationEnd)(nil),              // 69: homeport.shard.GenerationEnd
+	(*HeldGenerations)(nil),            // 70: homeport.shard.HeldGenerations
+	(*TakeoverRecord)(nil),             // 71: homeport.shard.TakeoverRecord
+	(*OrderRecord)(nil),                // 72: homeport.shard.OrderRecord
+	(*Milestone)(nil),                  // 73: homeport.shard.Milestone
+	(*LossRecord)(nil),                 // 74: homeport.shard.LossRecord
+	(*Losses)(nil),                     // 75: homeport.shard.Losses
+	(*ClearLosses)(nil),                // 76: homeport.shard.ClearLosses
+	(*TenantDictionary)(nil),           // 77: homeport.shard.TenantDictionary
+	(*ClaimRule)(nil),                  // 78: homeport.shard.ClaimRule
+	(*Claims)(nil),                     // 79: homeport.shard.Claims
+	(*SetIndex)(nil),                   // 80: homeport.shard.SetIndex
+	(*IndexRequest)(nil),               // 81: homeport.shard.IndexRequest
+	(*IndexStep)(nil),                  // 82: homeport.shard.IndexStep
+	(*Expire)(nil),                     // 83: homeport.shard.Expire
+	(*Indexes)(nil),                    // 84: homeport.shard.Indexes
+	(*Index)(nil),                      // 85: homeport.shard.Index
+	(*IndexChanges)(nil),               // 86: homeport.shard.IndexChanges
+	(*IndexDecision)(nil),              // 87: homeport.shard.IndexDecision
+	(*Indexing)(nil),                   // 88: homeport.shard.Indexing
+	(*IndexRows)(nil),                  // 89: homeport.shard.IndexRows
+	(*IndexRow)(nil),                   // 90: homeport.shard.IndexRow
+	(*Histories_QuotaNote)(nil),        // 91: homeport.shard.Histories.QuotaNote
+	(*homeportv1.CommitRequest)(nil),   // 92: homeport.v1.CommitRequest
+	(*homeportv1.DeletionStep)(nil),    // 93: homeport.v1.DeletionStep
+	(*homeportv1.TenantScope)(nil),     // 94: homeport.v1.TenantScope
+	(homeportv1.Region)(0),             // 95: homeport.v1.Region
+	(*homeportv1.SetQuotaRequest)(nil), // 96: homeport.v1.SetQuotaRequest
+	(*homeportv1.ResolveRequest)(nil),  // 97: homeport.v1.ResolveRequest
+	(*homeportv1.ReplayStep)(nil),      // 98: homeport.v1.ReplayStep
+	(*ownership.ShardState)(nil),       // 99: homeport.ownership.ShardState
+	(*homeportv1.Tenant)(nil),          // 100: homeport.v1.Tenant
+	(*homeportv1.Op)(nil),              // 101: homeport.v1.Op
+	(*homeportv1.LossWindow)(nil),      // 102: homeport.v1.LossWindow
+	(*homeportv1.Seqs)(nil),            // 103: homeport.v1.Seqs
+	(homeportv1.StrandedState)(0),      // 104: homeport.v1.StrandedState
+	(*homeportv1.Loss)(nil),            // 105: homeport.v1.Loss
+	(*homeportv1.IndexDefinition)(nil), // 106: homeport.v1.IndexDefinition
+	(*homeportv1.NamedIndex)(nil),      // 107: homeport.v1.NamedIndex
 }
 var file_internal_core_shard_shardpb_shard_proto_depIdxs = []int32{
-	91,  // 0: homeport.shard.Command.commit:type_name -> homeport.v1.CommitRequest
+	92,  // 0: homeport.shard.Command.commit:type_name -> homeport.v1.CommitRequest
 	11,  // 1: homeport.shard.Command.batch:type_name -> homeport.shard.Batch
 	6,   // 2: homeport.shard.Command.create:type_name -> homeport.shard.Create
 	8,   // 3: homeport.shard.Command.move:type_name -> homeport.shard.Move
@@ -10429,16 +10496,16 @@ var file_internal_core_shard_shardpb_shard_proto_depIdxs = []int32{
 	24,  // 10: homeport.shard.Command.salvage:type_name -> homeport.shard.Salvage
 	27,  // 11: homeport.shard.Command.seed:type_name -> homeport.shard.Seed
 	10,  // 12: homeport.shard.Command.replay_clean:type_name -> homeport.shard.ReplayClean
-	76,  // 13: homeport.shard.Command.tenant_dictionary:type_name -> homeport.shard.TenantDictionary
-	74,  // 14: homeport.shard.Command.losses:type_name -> homeport.shard.Losses
-	75,  // 15: homeport.shard.Command.clear_losses:type_name -> homeport.shard.ClearLosses
+	77,  // 13: homeport.shard.Command.tenant_dictionary:type_name -> homeport.shard.TenantDictionary
+	75,  // 14: homeport.shard.Command.losses:type_name -> homeport.shard.Losses
+	76,  // 15: homeport.shard.Command.clear_losses:type_name -> homeport.shard.ClearLosses
 	7,   // 16: homeport.shard.Command.set_quota:type_name -> homeport.shard.SetQuota
-	79,  // 17: homeport.shard.Command.set_index:type_name -> homeport.shard.SetIndex
-	81,  // 18: homeport.shard.Command.index_step:type_name -> homeport.shard.IndexStep
-	82,  // 19: homeport.shard.Command.expire:type_name -> homeport.shard.Expire
+	80,  // 17: homeport.shard.Command.set_index:type_name -> homeport.shard.SetIndex
+	82,  // 18: homeport.shard.Command.index_step:type_name -> homeport.shard.IndexStep
+	83,  // 19: homeport.shard.Command.expire:type_name -> homeport.shard.Expire
 	23,  // 20: homeport.shard.Command.match_step:type_name -> homeport.shard.Step
 	23,  // 21: homeport.shard.Command.empty_step:type_name -> homeport.shard.Step
-	92,  // 22: homeport.shard.Command.condemn:type_name -> homeport.v1.DeletionStep
+	93,  // 22: homeport.shard.Command.condemn:type_name -> homeport.v1.DeletionStep
 	37,  // 23: homeport.shard.Command.purge_step:type_name -> homeport.shard.PurgeStep
 	23,  // 24: homeport.shard.Command.blank_step:type_name -> homeport.shard.Step
 	26,  // 25: homeport.shard.Command.rescue:type_name -> homeport.shard.Rescue
@@ -10452,168 +10519,169 @@ var file_internal_core_shard_shardpb_shard_proto_depIdxs = []int32{
 	20,  // 33: homeport.shard.Command.keep_fork:type_name -> homeport.shard.KeepFork
 	23,  // 34: homeport.shard.Command.handover_step:type_name -> homeport.shard.Step
 	19,  // 35: homeport.shard.Command.extend_histories:type_name -> homeport.shard.Histories
-	76,  // 36: homeport.shard.Command.offered:type_name -> homeport.shard.TenantDictionary
+	77,  // 36: homeport.shard.Command.offered:type_name -> homeport.shard.TenantDictionary
 	5,   // 37: homeport.shard.Command.delivery:type_name -> homeport.shard.Delivery
 	4,   // 38: homeport.shard.Command.lost:type_name -> homeport.shard.LostRecord
-	93,  // 39: homeport.shard.Command.scope:type_name -> homeport.v1.TenantScope
-	93,  // 40: homeport.shard.Command.proposed_for:type_name -> homeport.v1.TenantScope
+	94,  // 39: homeport.shard.Command.scope:type_name -> homeport.v1.TenantScope
+	94,  // 40: homeport.shard.Command.proposed_for:type_name -> homeport.v1.TenantScope
 	3,   // 41: homeport.shard.Command.time_passed:type_name -> homeport.shard.TimePassed
-	94,  // 42: homeport.shard.Create.home:type_name -> homeport.v1.Region
-	80,  // 43: homeport.shard.Create.indexes:type_name -> homeport.shard.IndexRequest
-	95,  // 44: homeport.shard.SetQuota.request:type_name -> homeport.v1.SetQuotaRequest
-	94,  // 45: homeport.shard.Move.to:type_name -> homeport.v1.Region
-	96,  // 46: homeport.shard.Resolve.request:type_name -> homeport.v1.ResolveRequest
-	97,  // 47: homeport.shard.ReplayClean.step:type_name -> homeport.v1.ReplayStep
-	94,  // 48: homeport.shard.Batch.origin:type_name -> homeport.v1.Region
+	95,  // 42: homeport.shard.Create.home:type_name -> homeport.v1.Region
+	81,  // 43: homeport.shard.Create.indexes:type_name -> homeport.shard.IndexRequest
+	96,  // 44: homeport.shard.SetQuota.request:type_name -> homeport.v1.SetQuotaRequest
+	95,  // 45: homeport.shard.Move.to:type_name -> homeport.v1.Region
+	97,  // 46: homeport.shard.Resolve.request:type_name -> homeport.v1.ResolveRequest
+	98,  // 47: homeport.shard.ReplayClean.step:type_name -> homeport.v1.ReplayStep
+	95,  // 48: homeport.shard.Batch.origin:type_name -> homeport.v1.Region
 	14,  // 49: homeport.shard.Tick.backlog:type_name -> homeport.shard.Backlog
 	15,  // 50: homeport.shard.Backlog.parts:type_name -> homeport.shard.BacklogPart
-	98,  // 51: homeport.shard.Reconcile.peer_shard:type_name -> homeport.ownership.ShardState
+	99,  // 51: homeport.shard.Reconcile.peer_shard:type_name -> homeport.ownership.ShardState
 	17,  // 52: homeport.shard.Reconcile.peer_standing:type_name -> homeport.shard.PeerStanding
 	18,  // 53: homeport.shard.Reconcile.word:type_name -> homeport.shard.Word
-	99,  // 54: homeport.shard.Histories.tenants:type_name -> homeport.v1.Tenant
-	90,  // 55: homeport.shard.Histories.quota_notes:type_name -> homeport.shard.Histories.QuotaNote
+	100, // 54: homeport.shard.Histories.tenants:type_name -> homeport.v1.Tenant
+	91,  // 55: homeport.shard.Histories.quota_notes:type_name -> homeport.shard.Histories.QuotaNote
 	18,  // 56: homeport.shard.KeepFork.word:type_name -> homeport.shard.Word
 	18,  // 57: homeport.shard.Vouch.word:type_name -> homeport.shard.Word
 	18,  // 58: homeport.shard.Takeover.word:type_name -> homeport.shard.Word
 	32,  // 59: homeport.shard.Salvage.entries:type_name -> homeport.shard.Entry
-	94,  // 60: homeport.shard.Salvage.origin:type_name -> homeport.v1.Region
-	64,  // 61: homeport.shard.Salvage.parted_at:type_name -> homeport.shard.LogEnds
-	54,  // 62: homeport.shard.Rescue.items:type_name -> homeport.shard.Item
-	54,  // 63: homeport.shard.Rescue.decisions:type_name -> homeport.shard.Item
-	54,  // 64: homeport.shard.Rescue.deferred:type_name -> homeport.shard.Item
-	61,  // 65: homeport.shard.Seed.state:type_name -> homeport.shard.State
+	95,  // 60: homeport.shard.Salvage.origin:type_name -> homeport.v1.Region
+	65,  // 61: homeport.shard.Salvage.parted_at:type_name -> homeport.shard.LogEnds
+	55,  // 62: homeport.shard.Rescue.items:type_name -> homeport.shard.Item
+	55,  // 63: homeport.shard.Rescue.decisions:type_name -> homeport.shard.Item
+	55,  // 64: homeport.shard.Rescue.deferred:type_name -> homeport.shard.Item
+	62,  // 65: homeport.shard.Seed.state:type_name -> homeport.shard.State
 	31,  // 66: homeport.shard.Seed.lost:type_name -> homeport.shard.LostValue
 	31,  // 67: homeport.shard.SetAside.items:type_name -> homeport.shard.LostValue
-	52,  // 68: homeport.shard.Lacking.decided:type_name -> homeport.shard.Resolution
+	53,  // 68: homeport.shard.Lacking.decided:type_name -> homeport.shard.Resolution
 	0,   // 69: homeport.shard.Entry.kind:type_name -> homeport.shard.Kind
-	100, // 70: homeport.shard.Entry.ops:type_name -> homeport.v1.Op
-	50,  // 71: homeport.shard.Entry.undo:type_name -> homeport.shard.Undo
-	94,  // 72: homeport.shard.Entry.first_home:type_name -> homeport.v1.Region
-	51,  // 73: homeport.shard.Entry.handovers:type_name -> homeport.shard.Handover
-	52,  // 74: homeport.shard.Entry.resolutions:type_name -> homeport.shard.Resolution
-	101, // 75: homeport.shard.Entry.loss:type_name -> homeport.v1.LossWindow
+	101, // 70: homeport.shard.Entry.ops:type_name -> homeport.v1.Op
+	51,  // 71: homeport.shard.Entry.undo:type_name -> homeport.shard.Undo
+	95,  // 72: homeport.shard.Entry.first_home:type_name -> homeport.v1.Region
+	52,  // 73: homeport.shard.Entry.handovers:type_name -> homeport.shard.Handover
+	53,  // 74: homeport.shard.Entry.resolutions:type_name -> homeport.shard.Resolution
+	102, // 75: homeport.shard.Entry.loss:type_name -> homeport.v1.LossWindow
 	39,  // 76: homeport.shard.Entry.asked:type_name -> homeport.shard.Asked
-	44,  // 77: homeport.shard.Entry.marks:type_name -> homeport.shard.MarkChange
-	41,  // 78: homeport.shard.Entry.numbers:type_name -> homeport.shard.NumbersChange
-	54,  // 79: homeport.shard.Entry.rescued:type_name -> homeport.shard.Item
-	45,  // 80: homeport.shard.Entry.piece_of:type_name -> homeport.shard.KeyedRequest
-	64,  // 81: homeport.shard.Entry.keys_through:type_name -> homeport.shard.LogEnds
-	64,  // 82: homeport.shard.Entry.keys_unguarded:type_name -> homeport.shard.LogEnds
+	45,  // 77: homeport.shard.Entry.marks:type_name -> homeport.shard.MarkChange
+	42,  // 78: homeport.shard.Entry.numbers:type_name -> homeport.shard.NumbersChange
+	55,  // 79: homeport.shard.Entry.rescued:type_name -> homeport.shard.Item
+	46,  // 80: homeport.shard.Entry.piece_of:type_name -> homeport.shard.KeyedRequest
+	65,  // 81: homeport.shard.Entry.keys_through:type_name -> homeport.shard.LogEnds
+	65,  // 82: homeport.shard.Entry.keys_unguarded:type_name -> homeport.shard.LogEnds
 	34,  // 83: homeport.shard.Entry.removal:type_name -> homeport.shard.Removal
-	46,  // 84: homeport.shard.Entry.settings:type_name -> homeport.shard.Setting
-	54,  // 85: homeport.shard.Entry.decisions:type_name -> homeport.shard.Item
-	71,  // 86: homeport.shard.Entry.order:type_name -> homeport.shard.OrderRecord
-	54,  // 87: homeport.shard.Entry.deferred:type_name -> homeport.shard.Item
-	77,  // 88: homeport.shard.Entry.claim_rule:type_name -> homeport.shard.ClaimRule
-	78,  // 89: homeport.shard.Entry.claims:type_name -> homeport.shard.Claims
-	88,  // 90: homeport.shard.Entry.index_rows:type_name -> homeport.shard.IndexRows
-	87,  // 91: homeport.shard.Entry.indexing:type_name -> homeport.shard.Indexing
-	85,  // 92: homeport.shard.Entry.index_changes:type_name -> homeport.shard.IndexChanges
-	94,  // 93: homeport.shard.Identity.first_home:type_name -> homeport.v1.Region
+	47,  // 84: homeport.shard.Entry.settings:type_name -> homeport.shard.Setting
+	55,  // 85: homeport.shard.Entry.decisions:type_name -> homeport.shard.Item
+	72,  // 86: homeport.shard.Entry.order:type_name -> homeport.shard.OrderRecord
+	55,  // 87: homeport.shard.Entry.deferred:type_name -> homeport.shard.Item
+	78,  // 88: homeport.shard.Entry.claim_rule:type_name -> homeport.shard.ClaimRule
+	79,  // 89: homeport.shard.Entry.claims:type_name -> homeport.shard.Claims
+	89,  // 90: homeport.shard.Entry.index_rows:type_name -> homeport.shard.IndexRows
+	88,  // 91: homeport.shard.Entry.indexing:type_name -> homeport.shard.Indexing
+	86,  // 92: homeport.shard.Entry.index_changes:type_name -> homeport.shard.IndexChanges
+	95,  // 93: homeport.shard.Identity.first_home:type_name -> homeport.v1.Region
 	33,  // 94: homeport.shard.Removal.condemned:type_name -> homeport.shard.Identity
 	35,  // 95: homeport.shard.Removal.was:type_name -> homeport.shard.Deletion
 	35,  // 96: homeport.shard.Removal.now:type_name -> homeport.shard.Deletion
-	94,  // 97: homeport.shard.Deletion.origin:type_name -> homeport.v1.Region
-	64,  // 98: homeport.shard.Deletion.through:type_name -> homeport.shard.LogEnds
+	95,  // 97: homeport.shard.Deletion.origin:type_name -> homeport.v1.Region
+	65,  // 98: homeport.shard.Deletion.through:type_name -> homeport.shard.LogEnds
 	1,   // 99: homeport.shard.Purge.stage:type_name -> homeport.shard.Purge.Stage
 	33,  // 100: homeport.shard.Purge.only:type_name -> homeport.shard.Identity
 	23,  // 101: homeport.shard.PurgeStep.step:type_name -> homeport.shard.Step
-	64,  // 102: homeport.shard.LogPurge.through:type_name -> homeport.shard.LogEnds
-	94,  // 103: homeport.shard.Numbers.last_origin:type_name -> homeport.v1.Region
-	102, // 104: homeport.shard.Numbers.undone:type_name -> homeport.v1.Seqs
-	40,  // 105: homeport.shard.NumbersChange.was:type_name -> homeport.shard.Numbers
-	40,  // 106: homeport.shard.NumbersChange.now:type_name -> homeport.shard.Numbers
-	42,  // 107: homeport.shard.NumbersChange.counts:type_name -> homeport.shard.CountChange
-	43,  // 108: homeport.shard.MarkChange.was:type_name -> homeport.shard.Mark
-	43,  // 109: homeport.shard.MarkChange.now:type_name -> homeport.shard.Mark
-	0,   // 110: homeport.shard.Setting.kind:type_name -> homeport.shard.Kind
-	47,  // 111: homeport.shard.Setting.decision:type_name -> homeport.shard.Decision
-	47,  // 112: homeport.shard.Setting.was:type_name -> homeport.shard.Decision
-	94,  // 113: homeport.shard.Decision.origin:type_name -> homeport.v1.Region
-	47,  // 114: homeport.shard.Decision.again:type_name -> homeport.shard.Decision
-	94,  // 115: homeport.shard.Decision.first_home:type_name -> homeport.v1.Region
-	94,  // 116: homeport.shard.Decision.home:type_name -> homeport.v1.Region
-	47,  // 117: homeport.shard.Decision.earlier:type_name -> homeport.shard.Decision
-	49,  // 118: homeport.shard.KeyList.stranded:type_name -> homeport.shard.FirstStranded
-	64,  // 119: homeport.shard.KeyList.through:type_name -> homeport.shard.LogEnds
-	64,  // 120: homeport.shard.KeyList.shared:type_name -> homeport.shard.LogEnds
-	94,  // 121: homeport.shard.Undo.last_origin:type_name -> homeport.v1.Region
-	94,  // 122: homeport.shard.Handover.home:type_name -> homeport.v1.Region
-	94,  // 123: homeport.shard.Handover.owner:type_name -> homeport.v1.Region
-	94,  // 124: homeport.shard.Handover.was_home:type_name -> homeport.v1.Region
-	94,  // 125: homeport.shard.Handover.was_owner:type_name -> homeport.v1.Region
-	41,  // 126: homeport.shard.Handover.numbers:type_name -> homeport.shard.NumbersChange
-	103, // 127: homeport.shard.Resolution.state:type_name -> homeport.v1.StrandedState
-	53,  // 128: homeport.shard.Resolution.beneath:type_name -> homeport.shard.Beneath
-	32,  // 129: homeport.shard.Item.write:type_name -> homeport.shard.Entry
-	94,  // 130: homeport.shard.Item.origin:type_name -> homeport.v1.Region
-	103, // 131: homeport.shard.Item.state:type_name -> homeport.v1.StrandedState
-	53,  // 132: homeport.shard.Item.beneath:type_name -> homeport.shard.Beneath
-	98,  // 133: homeport.shard.Item.known:type_name -> homeport.ownership.ShardState
-	48,  // 134: homeport.shard.Item.keys:type_name -> homeport.shard.KeyList
-	94,  // 135: homeport.shard.Item.first_home:type_name -> homeport.v1.Region
-	55,  // 136: homeport.shard.Item.diverged:type_name -> homeport.shard.Diverged
-	103, // 137: homeport.shard.ItemOutline.state:type_name -> homeport.v1.StrandedState
-	58,  // 138: homeport.shard.Watch.periods:type_name -> homeport.shard.WatchPeriod
-	59,  // 139: homeport.shard.Watch.forks:type_name -> homeport.shard.Fork
-	64,  // 140: homeport.shard.Fork.parted_at:type_name -> homeport.shard.LogEnds
-	98,  // 141: homeport.shard.State.shard_state:type_name -> homeport.ownership.ShardState
-	70,  // 142: homeport.shard.State.takeovers:type_name -> homeport.shard.TakeoverRecord
-	71,  // 143: homeport.shard.State.orders:type_name -> homeport.shard.OrderRecord
-	71,  // 144: homeport.shard.State.peer_orders:type_name -> homeport.shard.OrderRecord
-	73,  // 145: homeport.shard.State.losses:type_name -> homeport.shard.LossRecord
-	72,  // 146: homeport.shard.State.milestones:type_name -> homeport.shard.Milestone
-	69,  // 147: homeport.shard.State.held_generations:type_name -> homeport.shard.HeldGenerations
-	68,  // 148: homeport.shard.State.generation_ends:type_name -> homeport.shard.GenerationEnd
-	64,  // 149: homeport.shard.State.keys_due:type_name -> homeport.shard.LogEnds
-	64,  // 150: homeport.shard.State.keys_expiring:type_name -> homeport.shard.LogEnds
-	64,  // 151: homeport.shard.State.keys_expired:type_name -> homeport.shard.LogEnds
-	65,  // 152: homeport.shard.State.outbox_keys:type_name -> homeport.shard.KeyAges
-	65,  // 153: homeport.shard.State.inbox_keys:type_name -> homeport.shard.KeyAges
-	64,  // 154: homeport.shard.State.keys_unguarded:type_name -> homeport.shard.LogEnds
-	66,  // 155: homeport.shard.State.key_doubts:type_name -> homeport.shard.KeyDoubts
-	36,  // 156: homeport.shard.State.purges:type_name -> homeport.shard.Purge
-	38,  // 157: homeport.shard.State.log_purges:type_name -> homeport.shard.LogPurge
-	38,  // 158: homeport.shard.State.logs_purged:type_name -> homeport.shard.LogPurge
-	38,  // 159: homeport.shard.State.blanking:type_name -> homeport.shard.LogPurge
-	64,  // 160: homeport.shard.State.blanked:type_name -> homeport.shard.LogEnds
-	101, // 161: homeport.shard.State.loss:type_name -> homeport.v1.LossWindow
-	14,  // 162: homeport.shard.State.backlog:type_name -> homeport.shard.Backlog
-	63,  // 163: homeport.shard.State.replay:type_name -> homeport.shard.Replay
-	25,  // 164: homeport.shard.State.lost_entries:type_name -> homeport.shard.LostEntries
-	62,  // 165: homeport.shard.State.leftovers:type_name -> homeport.shard.Leftover
-	64,  // 166: homeport.shard.Leftover.dropped:type_name -> homeport.shard.LogEnds
-	67,  // 167: homeport.shard.KeyAges.brackets:type_name -> homeport.shard.KeyBracket
-	64,  // 168: homeport.shard.KeyDoubts.through:type_name -> homeport.shard.LogEnds
-	64,  // 169: homeport.shard.GenerationEnd.logs:type_name -> homeport.shard.LogEnds
-	101, // 170: homeport.shard.TakeoverRecord.loss:type_name -> homeport.v1.LossWindow
-	77,  // 171: homeport.shard.TakeoverRecord.claim_rule:type_name -> homeport.shard.ClaimRule
-	104, // 172: homeport.shard.LossRecord.loss:type_name -> homeport.v1.Loss
-	73,  // 173: homeport.shard.Losses.records:type_name -> homeport.shard.LossRecord
-	105, // 174: homeport.shard.SetIndex.definition:type_name -> homeport.v1.IndexDefinition
-	81,  // 175: homeport.shard.SetIndex.step:type_name -> homeport.shard.IndexStep
-	80,  // 176: homeport.shard.SetIndex.request:type_name -> homeport.shard.IndexRequest
-	106, // 177: homeport.shard.IndexRequest.asked:type_name -> homeport.v1.NamedIndex
-	81,  // 178: homeport.shard.IndexRequest.step:type_name -> homeport.shard.IndexStep
-	89,  // 179: homeport.shard.Expire.rows:type_name -> homeport.shard.IndexRow
-	84,  // 180: homeport.shard.Indexes.all:type_name -> homeport.shard.Index
-	105, // 181: homeport.shard.Index.definition:type_name -> homeport.v1.IndexDefinition
-	94,  // 182: homeport.shard.Index.defined_in:type_name -> homeport.v1.Region
-	94,  // 183: homeport.shard.Index.built_in:type_name -> homeport.v1.Region
-	87,  // 184: homeport.shard.IndexChanges.changes:type_name -> homeport.shard.Indexing
-	86,  // 185: homeport.shard.IndexChanges.decided:type_name -> homeport.shard.IndexDecision
-	86,  // 186: homeport.shard.IndexChanges.settled:type_name -> homeport.shard.IndexDecision
-	33,  // 187: homeport.shard.IndexDecision.tenant:type_name -> homeport.shard.Identity
-	105, // 188: homeport.shard.IndexDecision.definition:type_name -> homeport.v1.IndexDefinition
-	84,  // 189: homeport.shard.Indexing.was:type_name -> homeport.shard.Index
-	84,  // 190: homeport.shard.Indexing.now:type_name -> homeport.shard.Index
-	89,  // 191: homeport.shard.IndexRows.removed:type_name -> homeport.shard.IndexRow
-	89,  // 192: homeport.shard.IndexRows.added:type_name -> homeport.shard.IndexRow
-	193, // [193:193] is the sub-list for method output_type
-	193, // [193:193] is the sub-list for method input_type
-	193, // [193:193] is the sub-list for extension type_name
-	193, // [193:193] is the sub-list for extension extendee
-	0,   // [0:193] is the sub-list for field type_name
+	65,  // 102: homeport.shard.LogPurge.through:type_name -> homeport.shard.LogEnds
+	95,  // 103: homeport.shard.Numbers.last_origin:type_name -> homeport.v1.Region
+	41,  // 104: homeport.shard.Numbers.restores:type_name -> homeport.shard.TenantRestore
+	103, // 105: homeport.shard.TenantRestore.undoes:type_name -> homeport.v1.Seqs
+	40,  // 106: homeport.shard.NumbersChange.was:type_name -> homeport.shard.Numbers
+	40,  // 107: homeport.shard.NumbersChange.now:type_name -> homeport.shard.Numbers
+	43,  // 108: homeport.shard.NumbersChange.counts:type_name -> homeport.shard.CountChange
+	44,  // 109: homeport.shard.MarkChange.was:type_name -> homeport.shard.Mark
+	44,  // 110: homeport.shard.MarkChange.now:type_name -> homeport.shard.Mark
+	0,   // 111: homeport.shard.Setting.kind:type_name -> homeport.shard.Kind
+	48,  // 112: homeport.shard.Setting.decision:type_name -> homeport.shard.Decision
+	48,  // 113: homeport.shard.Setting.was:type_name -> homeport.shard.Decision
+	95,  // 114: homeport.shard.Decision.origin:type_name -> homeport.v1.Region
+	48,  // 115: homeport.shard.Decision.again:type_name -> homeport.shard.Decision
+	95,  // 116: homeport.shard.Decision.first_home:type_name -> homeport.v1.Region
+	95,  // 117: homeport.shard.Decision.home:type_name -> homeport.v1.Region
+	48,  // 118: homeport.shard.Decision.earlier:type_name -> homeport.shard.Decision
+	50,  // 119: homeport.shard.KeyList.stranded:type_name -> homeport.shard.FirstStranded
+	65,  // 120: homeport.shard.KeyList.through:type_name -> homeport.shard.LogEnds
+	65,  // 121: homeport.shard.KeyList.shared:type_name -> homeport.shard.LogEnds
+	95,  // 122: homeport.shard.Undo.last_origin:type_name -> homeport.v1.Region
+	95,  // 123: homeport.shard.Handover.home:type_name -> homeport.v1.Region
+	95,  // 124: homeport.shard.Handover.owner:type_name -> homeport.v1.Region
+	95,  // 125: homeport.shard.Handover.was_home:type_name -> homeport.v1.Region
+	95,  // 126: homeport.shard.Handover.was_owner:type_name -> homeport.v1.Region
+	42,  // 127: homeport.shard.Handover.numbers:type_name -> homeport.shard.NumbersChange
+	104, // 128: homeport.shard.Resolution.state:type_name -> homeport.v1.StrandedState
+	54,  // 129: homeport.shard.Resolution.beneath:type_name -> homeport.shard.Beneath
+	32,  // 130: homeport.shard.Item.write:type_name -> homeport.shard.Entry
+	95,  // 131: homeport.shard.Item.origin:type_name -> homeport.v1.Region
+	104, // 132: homeport.shard.Item.state:type_name -> homeport.v1.StrandedState
+	54,  // 133: homeport.shard.Item.beneath:type_name -> homeport.shard.Beneath
+	99,  // 134: homeport.shard.Item.known:type_name -> homeport.ownership.ShardState
+	49,  // 135: homeport.shard.Item.keys:type_name -> homeport.shard.KeyList
+	95,  // 136: homeport.shard.Item.first_home:type_name -> homeport.v1.Region
+	56,  // 137: homeport.shard.Item.diverged:type_name -> homeport.shard.Diverged
+	104, // 138: homeport.shard.ItemOutline.state:type_name -> homeport.v1.StrandedState
+	59,  // 139: homeport.shard.Watch.periods:type_name -> homeport.shard.WatchPeriod
+	60,  // 140: homeport.shard.Watch.forks:type_name -> homeport.shard.Fork
+	65,  // 141: homeport.shard.Fork.parted_at:type_name -> homeport.shard.LogEnds
+	99,  // 142: homeport.shard.State.shard_state:type_name -> homeport.ownership.ShardState
+	71,  // 143: homeport.shard.State.takeovers:type_name -> homeport.shard.TakeoverRecord
+	72,  // 144: homeport.shard.State.orders:type_name -> homeport.shard.OrderRecord
+	72,  // 145: homeport.shard.State.peer_orders:type_name -> homeport.shard.OrderRecord
+	74,  // 146: homeport.shard.State.losses:type_name -> homeport.shard.LossRecord
+	73,  // 147: homeport.shard.State.milestones:type_name -> homeport.shard.Milestone
+	70,  // 148: homeport.shard.State.held_generations:type_name -> homeport.shard.HeldGenerations
+	69,  // 149: homeport.shard.State.generation_ends:type_name -> homeport.shard.GenerationEnd
+	65,  // 150: homeport.shard.State.keys_due:type_name -> homeport.shard.LogEnds
+	65,  // 151: homeport.shard.State.keys_expiring:type_name -> homeport.shard.LogEnds
+	65,  // 152: homeport.shard.State.keys_expired:type_name -> homeport.shard.LogEnds
+	66,  // 153: homeport.shard.State.outbox_keys:type_name -> homeport.shard.KeyAges
+	66,  // 154: homeport.shard.State.inbox_keys:type_name -> homeport.shard.KeyAges
+	65,  // 155: homeport.shard.State.keys_unguarded:type_name -> homeport.shard.LogEnds
+	67,  // 156: homeport.shard.State.key_doubts:type_name -> homeport.shard.KeyDoubts
+	36,  // 157: homeport.shard.State.purges:type_name -> homeport.shard.Purge
+	38,  // 158: homeport.shard.State.log_purges:type_name -> homeport.shard.LogPurge
+	38,  // 159: homeport.shard.State.logs_purged:type_name -> homeport.shard.LogPurge
+	38,  // 160: homeport.shard.State.blanking:type_name -> homeport.shard.LogPurge
+	65,  // 161: homeport.shard.State.blanked:type_name -> homeport.shard.LogEnds
+	102, // 162: homeport.shard.State.loss:type_name -> homeport.v1.LossWindow
+	14,  // 163: homeport.shard.State.backlog:type_name -> homeport.shard.Backlog
+	64,  // 164: homeport.shard.State.replay:type_name -> homeport.shard.Replay
+	25,  // 165: homeport.shard.State.lost_entries:type_name -> homeport.shard.LostEntries
+	63,  // 166: homeport.shard.State.leftovers:type_name -> homeport.shard.Leftover
+	65,  // 167: homeport.shard.Leftover.dropped:type_name -> homeport.shard.LogEnds
+	68,  // 168: homeport.shard.KeyAges.brackets:type_name -> homeport.shard.KeyBracket
+	65,  // 169: homeport.shard.KeyDoubts.through:type_name -> homeport.shard.LogEnds
+	65,  // 170: homeport.shard.GenerationEnd.logs:type_name -> homeport.shard.LogEnds
+	102, // 171: homeport.shard.TakeoverRecord.loss:type_name -> homeport.v1.LossWindow
+	78,  // 172: homeport.shard.TakeoverRecord.claim_rule:type_name -> homeport.shard.ClaimRule
+	105, // 173: homeport.shard.LossRecord.loss:type_name -> homeport.v1.Loss
+	74,  // 174: homeport.shard.Losses.records:type_name -> homeport.shard.LossRecord
+	106, // 175: homeport.shard.SetIndex.definition:type_name -> homeport.v1.IndexDefinition
+	82,  // 176: homeport.shard.SetIndex.step:type_name -> homeport.shard.IndexStep
+	81,  // 177: homeport.shard.SetIndex.request:type_name -> homeport.shard.IndexRequest
+	107, // 178: homeport.shard.IndexRequest.asked:type_name -> homeport.v1.NamedIndex
+	82,  // 179: homeport.shard.IndexRequest.step:type_name -> homeport.shard.IndexStep
+	90,  // 180: homeport.shard.Expire.rows:type_name -> homeport.shard.IndexRow
+	85,  // 181: homeport.shard.Indexes.all:type_name -> homeport.shard.Index
+	106, // 182: homeport.shard.Index.definition:type_name -> homeport.v1.IndexDefinition
+	95,  // 183: homeport.shard.Index.defined_in:type_name -> homeport.v1.Region
+	95,  // 184: homeport.shard.Index.built_in:type_name -> homeport.v1.Region
+	88,  // 185: homeport.shard.IndexChanges.changes:type_name -> homeport.shard.Indexing
+	87,  // 186: homeport.shard.IndexChanges.decided:type_name -> homeport.shard.IndexDecision
+	87,  // 187: homeport.shard.IndexChanges.settled:type_name -> homeport.shard.IndexDecision
+	33,  // 188: homeport.shard.IndexDecision.tenant:type_name -> homeport.shard.Identity
+	106, // 189: homeport.shard.IndexDecision.definition:type_name -> homeport.v1.IndexDefinition
+	85,  // 190: homeport.shard.Indexing.was:type_name -> homeport.shard.Index
+	85,  // 191: homeport.shard.Indexing.now:type_name -> homeport.shard.Index
+	90,  // 192: homeport.shard.IndexRows.removed:type_name -> homeport.shard.IndexRow
+	90,  // 193: homeport.shard.IndexRows.added:type_name -> homeport.shard.IndexRow
+	194, // [194:194] is the sub-list for method output_type
+	194, // [194:194] is the sub-list for method input_type
+	194, // [194:194] is the sub-list for extension type_name
+	194, // [194:194] is the sub-list for extension extendee
+	0,   // [0:194] is the sub-list for field type_name
 }
 
 func init() { file_internal_core_shard_shardpb_shard_proto_init() }
@@ -10668,21 +10736,21 @@ func file_internal_core_shard_shardpb_shard_proto_init() {
 	file_internal_core_shard_shardpb_shard_proto_msgTypes[26].OneofWrappers = []any{}
 	file_internal_core_shard_shardpb_shard_proto_msgTypes[28].OneofWrappers = []any{}
 	file_internal_core_shard_shardpb_shard_proto_msgTypes[30].OneofWrappers = []any{}
-	file_internal_core_shard_shardpb_shard_proto_msgTypes[45].OneofWrappers = []any{}
 	file_internal_core_shard_shardpb_shard_proto_msgTypes[46].OneofWrappers = []any{}
-	file_internal_core_shard_shardpb_shard_proto_msgTypes[52].OneofWrappers = []any{}
-	file_internal_core_shard_shardpb_shard_proto_msgTypes[59].OneofWrappers = []any{}
-	file_internal_core_shard_shardpb_shard_proto_msgTypes[68].OneofWrappers = []any{}
+	file_internal_core_shard_shardpb_shard_proto_msgTypes[47].OneofWrappers = []any{}
+	file_internal_core_shard_shardpb_shard_proto_msgTypes[53].OneofWrappers = []any{}
+	file_internal_core_shard_shardpb_shard_proto_msgTypes[60].OneofWrappers = []any{}
 	file_internal_core_shard_shardpb_shard_proto_msgTypes[69].OneofWrappers = []any{}
-	file_internal_core_shard_shardpb_shard_proto_msgTypes[76].OneofWrappers = []any{}
-	file_internal_core_shard_shardpb_shard_proto_msgTypes[82].OneofWrappers = []any{}
+	file_internal_core_shard_shardpb_shard_proto_msgTypes[70].OneofWrappers = []any{}
+	file_internal_core_shard_shardpb_shard_proto_msgTypes[77].OneofWrappers = []any{}
+	file_internal_core_shard_shardpb_shard_proto_msgTypes[83].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_core_shard_shardpb_shard_proto_rawDesc), len(file_internal_core_shard_shardpb_shard_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   89,
+			NumMessages:   90,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

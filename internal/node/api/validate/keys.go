@@ -52,6 +52,8 @@ func validTarget(op *pb.Op) *pb.Error {
 	case next.RestoreUndoes != nil:
 		alone := next.Sequence == "" && next.RestoresAbove == 0 && op.Key == ""
 		return That(alone && next.RestoreUndoes.First <= next.RestoreUndoes.Last, "only a restore sets restore_undoes")
+	case next.RestoreEnded:
+		return Invalid("only a restore sets restore_ended")
 	case next.RestoresAbove != 0:
 		fromDate := next.RestoresAbove > generation.Epochs(1) && next.RestoresAbove < limits.HighestNumber
 		return That(fromDate && next.Sequence == "" && op.Key == "", "only a restore sets restores_above")
