@@ -946,6 +946,7 @@ what that cost, which test shows it and who found it.
 - [2522. A corrected restore disowned a write that was in force](bugs/2522-a-corrected-restore-disowned-a-write.md)
 - [2523. A replayed restore disowned the survivor's writes](bugs/2523-a-replayed-restore-disowned-the-survivors-writes.md)
 - [2524. A replayed restore misses the writes that were replayed with it](bugs/2524-a-replayed-restore-misses-replayed-writes.md)
+- [2543. A leader with a wrong MTU could not be dialled](bugs/2543-a-leader-with-a-wrong-mtu-could-not-be-dialled.md)
 
 ## Old words and new
 

@@ -13,6 +13,10 @@ import (
 // directBytes, so that this never happens on the loop.
 const writeBytes = 256 << 10
 
+// handshakePiece is the most that one write takes during a handshake, and fits in a packet on any usual path. Sent whole,
+// TLS's answer to a dialler is over 1,500 bytes, so a node with a wrong MTU could not be dialled even for small requests.
+const handshakePiece = 1200
+
 // socket sits beneath TLS and gathers what TLS writes. Otherwise each record of 16 KiB would be a
 // system call and a packet, and a write could not be left half done.
 type socket struct {
@@ -85,12 +89,23 @@ func (s *socket) flush(manner manner) (left bool, err error) {
 	if len(s.gathered) == 0 {
 		return false, nil
 	}
-	s.writes.Inc()
 	write := s.stream.WriteWhatFits
 	if manner == waiting {
 		write = s.stream.Write
 	}
-	n, err := write(s.gathered)
-	s.gathered = s.gathered[:copy(s.gathered, s.gathered[n:])]
+	for !s.gathering && manner == waiting && len(s.gathered) > handshakePiece && err == nil {
+		err = s.send(write, handshakePiece)
+	}
+	if err == nil {
+		err = s.send(write, len(s.gathered))
+	}
 	return len(s.gathered) > 0 && err == nil, err
+}
+
+// send offers the kernel so much of what is gathered, in one write.
+func (s *socket) send(write func([]byte) (int, error), size int) error {
+	s.writes.Inc()
+	n, err := write(s.gathered[:size])
+	s.gathered = s.gathered[:copy(s.gathered, s.gathered[n:])]
+	return err
 }
