@@ -919,7 +919,7 @@ what that cost, which test shows it and who found it.
 - [2423. Half of a surrogate pair in a path named another member](bugs/2423-half-a-surrogate-in-a-path.md)
 - [2424. A region whose disks hung fenced the healthy one](bugs/2424-a-stalled-region-fenced-the-healthy-one.md)
 - [2425. The witness forgot its histories after going back](bugs/2425-the-witness-forgot-its-histories-after-going-back.md)
-- [2426. A deleted tenant's late stranded write outlasts the purge](bugs/2426-a-late-stranded-write-outlasts-a-purge.md)
+- [2426. A deleted tenant's salvaged write outlasted the purge](bugs/2426-a-salvaged-write-outlasted-a-purge.md)
 - [2450. A definition that only lost disks had does not return with them](bugs/2450-a-lost-definition-does-not-return.md)
 - [2451. Until an upgrade is finished, indexes have the faults of 0.4.0](bugs/2451-indexes-before-the-upgrade-is-finished.md)
 - [2452. Expiry goes on after a restart on old disks](bugs/2452-expiry-after-a-restart-on-old-disks.md)

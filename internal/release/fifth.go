@@ -36,3 +36,6 @@ const NumbersFollowMoves = fifth
 
 // ReportsOnReads has a node say that a read which was passed to it is still under way, so that its asker waits on.
 const ReportsOnReads = fifth
+
+// SalvageRenewsPurge purges a shard's files again once a re-seed has brought it writes of a deleted tenant.
+const SalvageRenewsPurge = fifth

@@ -9,6 +9,7 @@ import (
 	"tidewell.dev/homeport/internal/core/shard/keyspace"
 	"tidewell.dev/homeport/internal/core/shard/ownership"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
+	"tidewell.dev/homeport/internal/release"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
@@ -83,7 +84,15 @@ func (rc *recovery) salvage(c *Change, s *shardpb.Salvage) Result {
 		a.SalvagedAt = rc.outbox.append(c, &shardpb.Entry{Kind: shardpb.Kind_KIND_SALVAGE})
 	}
 	rc.resolver.actOn(c, &filed)
+	if c.Allows(release.SalvageRenewsPurge) && slices.ContainsFunc(s.Entries, c.mayBeOfDeletedTenant) {
+		c.Restated = true
+		rc.logs.purgeLogsLater(c) // The Raft log has all of them now, even those that the shard knew and did not file.
+	}
 	return Result{}
+}
+
+func (c *Change) mayBeOfDeletedTenant(e *shardpb.Entry) bool {
+	return c.State.HasDeletions && len(e.Ops) > 0 && c.HasCondemned(e.Tenant)
 }
 
 // giveUpUnreadable keeps the dictionaries of a salvage, and counts a write as lost if neither region has the one that
