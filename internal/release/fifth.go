@@ -39,3 +39,6 @@ const ReportsOnReads = fifth
 
 // SalvageRenewsPurge purges a shard's files again once a re-seed has brought it writes of a deleted tenant.
 const SalvageRenewsPurge = fifth
+
+// MovesShiftNoNumber refuses the replay of a numbered write that was left behind by a history which only moved on.
+const MovesShiftNoNumber = fifth

@@ -44,6 +44,6 @@ story once from 2ce888c, which knows nothing of levels. The quota was refused un
 
 ## What is left
 
-- A field of a gRPC request that a node or a gateway does not know is ignored, as the API has always said. So programs must wait for the gateways too before they use a new field. The cluster cannot check that, since gateways are not members.
+- Up to 0.4.0, a node or a gateway ignores a field of a gRPC request that it does not know. So programs must wait for the gateways too before they use a new field, and the cluster cannot check that, since gateways are not members. From 0.5.0 such a request is refused (`TestUnknownFieldsGoNoFurtherThanTheDoor`).
 - A new cluster skips the two steps. For the moment until its nodes have recorded the level, an older binary would open their folders.
 - [The level in a shard](a-level-in-the-shards-state.md) came later, with the first upgrade that rolled.

@@ -82,10 +82,12 @@ type taker struct {
 // untold reports whether it is no replay, and no client has been told of it.
 func (t taker) untold() bool { return t.givenTo == t.write && t.firstAck() == nil }
 
-// mayBeOfOtherHistory reports whether it is an untold item, and the other write is lost. Nothing shows which write a lost
-// one followed, so the two may be on one branch by mistake.
+// mayBeOfOtherHistory reports whether it is an item, and the other write is lost. Nothing shows which write a lost one
+// followed, so the two may be on one branch by mistake: if the item is untold, or was sent after the other's answer
+// and yet has no higher seq.
 func (t taker) mayBeOfOtherHistory(than taker) bool {
-	return t.fate == stranded && t.untold() && than.fate == lost
+	outOfOrder := than.firstAck() != nil && than.firstAck().End < t.sent && t.seq <= than.seq
+	return t.fate == stranded && than.fate == lost && (t.untold() || outOfOrder)
 }
 
 // checkNumbers demands that no number goes to two orders, whatever became of them, and that a replay keeps its own.
@@ -147,11 +149,16 @@ func (k stockKeeper) mayShareNumbers(first, second taker) bool {
 	// A leader that was cut off may keep a write that it never acknowledged, if its successor's disks are then lost.
 	// That write may come into force, or into the ledger. It must not be replayed.
 	untold := (first.untold() || second.untold()) && k.disksLostIn(writerOf(a.epoch), since)
-	return a.epoch == b.epoch && (falseWord || untold)
+	// A move shifts no number. The write that it left behind must be refused for its number, until it is discarded.
+	movedOn := func(from, to *write) bool {
+		keptOut := heldByItsNumber(from.item) || from.item.GetState() == pb.StrandedState_STRANDED_STATE_DISCARDED
+		return keptOut && from.epoch < to.epoch && k.onlyMoved(from.epoch, to.epoch)
+	}
+	return (a.epoch == b.epoch || movedOn(a, b) || movedOn(b, a)) && (falseWord || untold)
 }
 
 func heldByItsNumber(item *pb.StrandedWrite) bool {
-	return strings.Contains(item.ForceRefusal, "number")
+	return strings.Contains(item.GetForceRefusal(), "number")
 }
 
 // mayHaveBeenOnOneDisk reports whether an item is refused for its number, was never acknowledged, and is of a log that

@@ -69,10 +69,7 @@ func (f *fault) stayAwayPastBudget() bool {
 // awaitAbandonedLog waits for as long as the survivor's logs grow within the budget. That is each node's own, so with
 // several cells the clients may take longer than recoveryLimit to use it up.
 func (r *run) awaitAbandonedLog(survivor pb.Region) bool {
-	abandoned := func(s *shard.Shard) bool { // it has trimmed its own takeover
-		a := s.ShardState()
-		return a.ForkOpen() && a.Outbox.Trimmed >= a.Outbox.Head().First
-	}
+	abandoned := func(s *shard.Shard) bool { return s.ShardState().ForkOpen() && s.Abandoned() }
 	for len(r.errs) == 0 && !r.anyReplica(survivor, abandoned) {
 		before := r.mostOwed(survivor)
 		r.await("the end of the log's budget", func() error {

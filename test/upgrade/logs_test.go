@@ -36,6 +36,7 @@ func TestEarlierReleasesLogsApplyAsTheyDid(t *testing.T) {
 
 // testItsLogs takes the arguments with which `go test` finds the release's stories.
 func testItsLogs(t *testing.T, e releases.Release, itsStories ...string) {
+	t.Parallel()
 	const shard = "internal/core/shard"
 	old, logs := e.CheckOut(t), "LOGS="+t.TempDir()
 	releases.RunIn(t, "testdata", "cp", "reapply_test.go", filepath.Join(old, shard))

@@ -209,6 +209,7 @@ func TestALostRecordHoldsUpOnlyItsTenantAndOnlyUntilItIsReplaced(t *testing.T) {
 	c.Must(East, InBoth("zeta", "a"))
 	k.gets(West, "zeta 1")
 	Equal(c, "that the feed is behind", k.page(East).Behind, true)
+	Equal(c, "that its lag is known", pb.LagKnown(k.page(East).LagSeconds), false)
 
 	c.Eventually("the record is replaced", func() bool { return c.Do(East, InBoth("acme", "c")).GetError() == nil })
 	k.equalsStore(East)

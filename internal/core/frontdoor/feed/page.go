@@ -300,7 +300,6 @@ func (p *feedPage) send() {
 	p.cursor.drained = !behind && len(p.items) > 0
 	page := &pb.ChangesResponse{Items: p.items, Behind: behind, Undone: p.undone, UnixMs: p.m.Wall().UnixMilli()}
 	p.items = nil // A shard that is late with its lag keeps p alive, and nobody is charged for that.
-	page.LagSeconds = p.lagSeconds()
 	if p.upgraded {
 		page.Next = p.cursor.spell(p.q, cursorVersion)
 	} else {
@@ -310,6 +309,10 @@ func (p *feedPage) send() {
 		for _, skipped := range place.Skipped {
 			page.Damaged = append(page.Damaged, skipped.Tenant)
 		}
+	}
+	// The archive keeps a time of its own for each tenant that is left out.
+	if page.LagSeconds = p.lagSeconds(); len(page.Damaged) > 0 && !p.q.ForArchive {
+		page.LagSeconds = pb.UnknownLag.Seconds()
 	}
 	page.CaughtUp = !behind && !p.expecting && !p.unconfirmed
 	p.reply(&pb.Response{Unconfirmed: p.unconfirmed, Body: &pb.Response_Changes{Changes: page}})

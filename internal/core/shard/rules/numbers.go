@@ -51,7 +51,8 @@ func giveKeptNumbers(commit *edit.Commit, asked *shardpb.Asked) {
 }
 
 // MayShareNumbers reports whether a loaded item's numbers may have been given in the tenant's own order too. No shift
-// lies between them if rivals each created the tenant, or if a region that had lost disks used one epoch twice.
+// lies between them if rivals each created the tenant, or if that order went on with no break from where they parted,
+// as when a region that had lost disks used one epoch twice.
 func (s *Source) MayShareNumbers(item *shardpb.Item, t *keyspace.Row) bool {
 	from := item.Write.Asked.GetNumberedFrom()
 	if from == 0 || from != t.OriginalEpoch() {
@@ -66,6 +67,9 @@ func (s *Source) MayShareNumbers(item *shardpb.Item, t *keyspace.Row) bool {
 	i := slices.IndexFunc(history, func(change *pb.EpochChange) bool { return change.Epoch == epoch })
 	if i < 0 {
 		return false
+	}
+	for i+1 < len(history) && history[i+1].Cause == "move" && s.Allows(release.MovesShiftNoNumber) {
+		i++
 	}
 	lastInForce := t.Seq
 	if i+1 < len(history) {

@@ -1,6 +1,7 @@
 package rest
 
 import (
+	"cmp"
 	"encoding/json"
 	"net/http"
 
@@ -118,7 +119,7 @@ type failover struct {
 	ConfirmDown    flag   `json:"confirm_down,omitempty" doc:"The operator's word that the region is down. Needed without the witness's vote."`
 	WitnessStopped flag   `json:"witness_stopped,omitempty" doc:"With confirm_down, the operator's word that the witness is dead, or was restarted after the region went down. Needed if the witness cannot record the order."`
 	DryRun         flag   `json:"dry_run,omitempty" doc:"Say what is at risk, and change nothing."`
-	UnixMs         int64  `json:"unix_ms,omitempty" doc:"When the order was given. A region that was down counts its epochs from this. It refuses confirm_down with none."`
+	UnixMs         *int64 `json:"unix_ms,omitempty" doc:"When the order was given. A region that was down counts its epochs from this. It refuses confirm_down with none."`
 }
 
 func postFailover(in *input) *pb.Request {
@@ -128,7 +129,7 @@ func postFailover(in *input) *pb.Request {
 	return &pb.Request{Body: &pb.Request_Failover{Failover: &pb.FailoverRequest{
 		From: in.region("from", body.From), ConfirmDown: bool(body.ConfirmDown),
 		WitnessStopped: bool(body.WitnessStopped), DryRun: dryRun,
-		UnixMs: body.UnixMs}}}
+		UnixMs: *cmp.Or(body.UnixMs, new(int64))}}}
 }
 
 func answerFailover(w *plain.Answer, _ *input, response *pb.Response) {
@@ -162,7 +163,7 @@ type vouch struct {
 
 	Histories         []string `json:"histories,omitempty" doc:"The word holds only for these, which the status's waits name."`
 	FormerMachinesOff flag     `json:"former_machines_off,omitempty" doc:"Every machine that the region has left is powered off."`
-	UnixMs            int64    `json:"unix_ms,omitempty" doc:"When the word was given. A recovery needs it, to count epochs from."`
+	UnixMs            *int64   `json:"unix_ms,omitempty" doc:"When the word was given. A recovery needs it, to count epochs from."`
 }
 
 func postVouch(in *input) *pb.Request {
@@ -170,7 +171,7 @@ func postVouch(in *input) *pb.Request {
 	in.decode(vouchBody, &body)
 	return &pb.Request{Body: &pb.Request_Vouch{Vouch: &pb.VouchRequest{
 		For: body.For, AcceptRisk: bool(body.AcceptRisk),
-		Histories: body.Histories, FormerMachinesOff: bool(body.FormerMachinesOff), UnixMs: body.UnixMs,
+		Histories: body.Histories, FormerMachinesOff: bool(body.FormerMachinesOff), UnixMs: *cmp.Or(body.UnixMs, new(int64)),
 	}}}
 }
 
