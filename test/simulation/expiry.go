@@ -126,10 +126,12 @@ func (r *run) noneDue(date time.Time) error {
 	return err
 }
 
-// namedByOpenItems returns the records that a tenant's open items name, each with one such item.
+// namedByOpenItems returns the records that a tenant's open items name, each with one such item. It leaves out an item
+// that is, or follows, one with the guard if_absent. That one may have been closed only since an expiry.
 func (r *run) namedByOpenItems(tenant string) (map[string]*pb.StrandedWrite, error) {
 	named := map[string]*pb.StrandedWrite{}
-	list := &pb.ListStrandedRequest{Tenant: &tenant, State: pb.StrandedState_STRANDED_STATE_OPEN}
+	absentIn := map[string]uint64{} // by record, the term of the last item with that guard
+	list := &pb.ListStrandedRequest{Tenant: &tenant}
 	list.Limit = limits.PageItems
 	for {
 		call := r.clients.ask(pb.East, &pb.Request{Body: &pb.Request_ListStranded{ListStranded: list.CloneVT()}})
@@ -138,11 +140,18 @@ func (r *run) namedByOpenItems(tenant string) (map[string]*pb.StrandedWrite, err
 		}
 		page := call.Response.GetListStranded()
 		for _, item := range page.Items {
-			for _, op := range item.Ops {
-				named[op.Key] = item
+			note := func(key string, absent bool) {
+				if absent {
+					absentIn[key] = item.Term
+				} else if absentIn[key] != item.Term && item.State == pb.StrandedState_STRANDED_STATE_OPEN {
+					named[key] = item
+				}
 			}
 			for _, op := range item.Asked {
-				named[op.Key] = item
+				note(op.Key, op.IfAbsent)
+			}
+			for _, op := range item.Ops {
+				note(op.Key, op.IfAbsent)
 			}
 		}
 		if page.Next == "" {

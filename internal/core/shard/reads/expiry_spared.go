@@ -13,13 +13,18 @@ import (
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 )
 
-// Spared is the records of one index that open items of the ledger name. Such an item may put a record's time off, or
+// Spared is the records of one index that open items of the ledger rest on. Such an item may put a record's time off, or
 // need the record to be there, so the record does not expire. The zero value is ready for GatherSpared.
 //
-// It stays safe as items are closed. Whoever keeps it must drop it once an item has been opened.
+// A branch whose first open item to name a record has the guard if_absent rests on no record that is there. It may have
+// seen that one expire, and then needs it to go again.
+//
+// Whoever keeps the set must drop it once an item has been opened.
 type Spared struct {
 	// hashes are of the records' keys. They are sorted once all are there.
 	hashes []uint64
+	// absent has the records that an item needs absent. Once that item is replayed, the later ones rest on its record.
+	absent map[branchsRecord]bool
 	// all is set if the items name too many records to keep, or if damage hides which they name.
 	all bool
 	// open is how many items the tenant had open when the search began.
@@ -27,6 +32,8 @@ type Spared struct {
 	// from is the name of the item that the search goes on with. It is nil unless a search is under way.
 	from []byte
 }
+
+type branchsRecord struct{ branch, record uint64 }
 
 const (
 	mostSpared = 1 << 16
@@ -41,7 +48,7 @@ func (s *Spared) has(x Expiring, record []byte) bool {
 }
 
 // GatherSpared searches one page of a tenant's items, and reports whether the set is whole. A set that is whole already
-// is searched for afresh only if the caller asks, and items have been closed since.
+// is searched for afresh once items have been closed, if the caller asks or it may have become too small.
 func (r *Reading) GatherSpared(x Expiring, s *Spared, afresh bool) (whole bool) {
 	open := r.WatchOf(x.Tenant).Open
 	start, end := r.OfTenant(schema.Ledger, x.Tenant)
@@ -52,10 +59,10 @@ func (r *Reading) GatherSpared(x Expiring, s *Spared, afresh bool) (whole bool) 
 	case r.LacksItems(x.Tenant):
 		*s = Spared{all: true}
 		return true
+	case s.open == 0 || s.open != open && (len(s.absent) > 0 || afresh && s.from == nil):
+		*s = Spared{open: open}
 	case s.from != nil:
 		start = r.Item(s.from)
-	case s.open == 0 || afresh && s.open != open:
-		*s = Spared{open: open}
 	default:
 		return true
 	}
@@ -92,15 +99,28 @@ func (r *Reading) spareNamed(x Expiring, s *Spared, stored []byte) {
 	r.LoadOps(item)
 	var asked shardpb.Entry // It has the records that were only checked, too.
 	r.Check(asked.UnmarshalVTUnsafe(item.Write.Asked.GetOps()))
-	for _, op := range slices.Concat(item.Write.Ops, asked.Ops) {
+	branch := xxh3.Hash(ledger.BranchOf(item))
+	for _, op := range slices.Concat(asked.Ops, item.Write.Ops) {
 		if strings.HasPrefix(op.Key, x.Prefix) {
-			s.hashes = append(s.hashes, xxh3.HashString(op.Key))
+			s.note(branch, op.Key, op.IfAbsent)
 		}
 	}
 	if len(s.hashes) > 2*mostSpared {
 		s.dropRepeats()
 	}
-	s.all = s.all || !ledger.HasOps(item.Write)
+	s.all = s.all || !ledger.HasOps(item.Write) || len(s.absent) > mostSpared
+}
+
+// note takes a branch's operations in their order.
+func (s *Spared) note(branch uint64, key string, mustBeAbsent bool) {
+	switch named := (branchsRecord{branch, xxh3.HashString(key)}); {
+	case mustBeAbsent && s.absent == nil:
+		s.absent = map[branchsRecord]bool{named: true}
+	case mustBeAbsent:
+		s.absent[named] = true
+	case !s.absent[named]:
+		s.hashes = append(s.hashes, named.record)
+	}
 }
 
 func (s *Spared) dropRepeats() {
@@ -108,6 +128,6 @@ func (s *Spared) dropRepeats() {
 	s.hashes = slices.Clone(slices.Compact(s.hashes))
 	if s.all || len(s.hashes) > mostSpared {
 		s.all = true
-		s.hashes = nil
+		s.hashes, s.absent = nil, nil
 	}
 }
