@@ -149,6 +149,8 @@ sdk-lint: sdk-packages sdk-fresh-types
 		cmp -s "bin/sdk/$${file##*/}" "$$file" || { echo "$$file is out of date: run make sdk-types"; exit 1; }; \
 	done
 	cd sdk/python && $(VENV)/bin/ruff check --quiet && $(VENV)/bin/ruff format --quiet --diff && $(VENV)/bin/mypy
+	$(VENV)/bin/ruff check --quiet --config sdk/python/pyproject.toml test/openapi
+	$(VENV)/bin/ruff format --quiet --diff --config sdk/python/pyproject.toml test/openapi
 	cd sdk/typescript && npm run --silent lint
 
 # Each client's time for a call, beside that of its HTTP library alone.

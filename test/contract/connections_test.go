@@ -1,7 +1,6 @@
 package contract
 
 import (
-	"bufio"
 	"crypto/tls"
 	"io"
 	"net"
@@ -39,8 +38,10 @@ func TestSlowClients(test *testing.T) {
 		slow = append(slow, open(web, ""), open(web, put), open(web, put+"Content-Length: 1000000\r\n\r\n12"), open(node.GRPC, "PRI"))
 	}
 	t.do("east-0", "PUT ~/records/other", document(1<<20)).is(200).has("seq", "1")
-	status, _ := bufio.NewReader(open(web, put+"Filler: "+strings.Repeat("x", 32<<10)+"\r\n\r\n")).ReadString('\n')
-	equal(t, "huge headers", strings.TrimSpace(status), "HTTP/1.1 431 Request Header Fields Too Large")
+	refusal, err := io.ReadAll(open(web, put+"Filler: "+strings.Repeat("x", 32<<10)+"\r\n\r\n"))
+	t.cluster.Must(err)
+	status, _, _ := strings.Cut(string(refusal), "\r\n")
+	equal(t, "huge headers", status, "HTTP/1.1 431 Request Header Fields Too Large")
 	for i, conn := range slow {
 		if _, err := io.Copy(io.Discard, conn); os.IsTimeout(err) {
 			t.Fatalf("slow client %d was never dropped", i)

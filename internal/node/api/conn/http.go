@@ -48,6 +48,7 @@ type HTTPConnection struct {
 	Raw *Connection
 	// RequestID is that of the request being served, and belongs to the handler.
 	RequestID pb.RequestID
+	sender    halfCloser // nil if the transport cannot end one direction
 
 	mu                sync.Mutex
 	lastRead, headers int // bytes in memory
@@ -59,6 +60,8 @@ type HTTPConnection struct {
 
 	unread []byte // was counted when it was first read, and belongs to whoever reads
 }
+
+type halfCloser interface{ CloseWrite() error }
 
 type httpListener struct {
 	net.Listener
@@ -82,8 +85,10 @@ func (l httpListener) Accept() (net.Conn, error) {
 	}
 	c := &HTTPConnection{Conn: accepted, Raw: accepted.(*Connection)}
 	c.Raw.isHTTP.Store(true)
+	c.sender, _ = c.Raw.Conn.(halfCloser)
 	if l.security != nil {
-		c.Conn = c.Raw.Decrypted(tls.Server(accepted, l.security)) // The first read shakes hands, within the time for the headers.
+		secured := tls.Server(accepted, l.security) // The first read shakes hands, within the time for the headers.
+		c.Conn, c.sender = c.Raw.Decrypted(secured), secured
 	}
 	return c, nil
 }
@@ -154,10 +159,14 @@ func (c *HTTPConnection) Write(p []byte) (int, error) {
 }
 
 // CloseWrite is what net/http calls before it sleeps for half a second, on a connection whose request it will not read.
+// Its own refusals have no length, so the caller reads on until this ends them. The close that follows is a reset.
 func (c *HTTPConnection) CloseWrite() error {
 	c.Raw.HadItsChance()
-	c.Raw.Pause()
-	return nil
+	defer c.Raw.Pause()
+	if c.sender == nil {
+		return nil
+	}
+	return c.sender.CloseWrite()
 }
 
 // handle runs a handler in the connection's turn. Requests that were sent together come out of one read, and take a turn each.

@@ -242,7 +242,7 @@ func Tenant(name string) *pb.Error { return validName("tenant", name) }
 
 func validName(what, name string) *pb.Error {
 	if name == "" || name == "." || name == ".." || len(name) > limits.NameLength || !pb.PlainName(name) {
-		return Invalid(`a %s's name must be 1 to %d characters of A-Za-z0-9._:- other than "." and ".."`, what, limits.NameLength)
+		return Invalid(`the %s's name must be 1 to %d characters of A-Za-z0-9._:- other than "." and ".."`, what, limits.NameLength)
 	}
 	return nil
 }

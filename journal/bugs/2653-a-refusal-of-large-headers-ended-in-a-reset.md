@@ -1,0 +1,13 @@
+# 2653. A refusal of large headers ended in a reset
+
+**How it showed.** A request with 28 kB of query got its 431, and then `connection reset by peer` as the client read the body. Python's `requests` raised that, and hid the status.
+
+**Cause.** net/http's own refusals have no length, and it ends them by closing its half of the connection. Our connection took that call only as a sign to give up its turn.
+
+**Fix.** It closes its half too, or sends TLS's closing alert.
+
+**Cost.** None.
+
+**Test.** The contract's test of slow clients reads the refusal to its end.
+
+**Found by** `make schemathesis`.
