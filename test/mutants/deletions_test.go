@@ -91,7 +91,7 @@ var deletionMutants = []mutant{
 		"shard/commit.go", "!t.TakesCommits(p.Scope)", "false",
 		catcher{deletionStories, "TestWritesToADeletedTenantReachNoFile"}),
 	oneEdit("keep a deleted tenant's keys in the bounds of pages",
-		"storage/segments/save.go", "		p.low = c.boundAfterDrops(p.low, base, delta)\n", "",
+		"storage/segments/draft.go", "d.low = boundFor(d.low, key)", "",
 		catcher{"internal/core/storage/segments", "TestAPurgeLeavesNoTraceOfADroppedPrefix"}),
 	oneEdit("say purged while a former member's Raft log has the writes",
 		"raft/replica/purge.go", "max(h.leftAt[id], h.logs.AtOpen.End.Segment)", "0",

@@ -241,6 +241,9 @@ func (d *draft) rewrite(p page, base, delta block, m mover) {
 // add adds a key to the pending page. When that is too large, two thirds of it are split off, so that both have room to
 // grow.
 func (d *draft) add(key []byte, p payload) {
+	if d.pending.size() == 0 {
+		d.low = boundFor(d.low, key)
+	}
 	d.pending.add(key, p)
 	if tuning, runs := d.space.store.tuning, len(d.pending.offsets); d.pending.size() > tuning.pageBytes &&
 		runs >= tuning.pageRuns {

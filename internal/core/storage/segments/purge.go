@@ -26,22 +26,11 @@ func (s *Space) Purged() (bool, error) {
 	return err == nil, err
 }
 
-// boundAfterDrops returns the low bound of a page that is being rewritten. A bound is the start of a key that the page
-// once had. If all keys with some prefix are dropped, it must not go on telling how one of them went on.
-func (c *checkpoint) boundAfterDrops(low []byte, base, delta block) []byte {
-	if len(c.dropped) == 0 {
+// boundFor returns the low bound of a page that is being written, given its old one and its first key. A bound is the
+// start of a key that the page once had, and must not go on telling of one that has been deleted.
+func boundFor(low, first []byte) []byte {
+	if bytes.HasPrefix(first, low) {
 		return low
 	}
-	dropped := c.dropped[0]
-	tellsMore := dropped.Contains(low) && len(low) > len(dropped.Start) && bytes.HasPrefix(low, dropped.Start)
-	if !tellsMore {
-		return low
-	}
-	c.keys.seek(base, delta, nil)
-	hasKeys := c.keys.skipDeleted()
-	if !hasKeys || bytes.HasPrefix(c.keys.at.key, low) {
-		return low
-	}
-	first := c.keys.at.key
 	return bytes.Clone(first[:engine.CommonPrefix(low, first)+1])
 }

@@ -13,11 +13,25 @@ import (
 // The prefix fills many pages, and shares its first and last with its neighbours. Those two may or may not be merged.
 func TestAPurgeLeavesNoTraceOfADroppedPrefix(t *testing.T) {
 	for neighbours := 1000; neighbours < 1400; neighbours += 50 {
-		purgeAmong(t, neighbours)
+		purgeAmong(t, neighbours, Edit{Dropped: []engine.Range{{Start: []byte("kesrm/"), End: []byte("kesrm0")}}})
 	}
 }
 
-func purgeAmong(t *testing.T, neighbours int) {
+func TestAPurgeLeavesNoTraceOfKeysThatWereDeletedOneByOne(t *testing.T) {
+	deletes := Edit{Pairs: map[string][]byte{}}
+	for n := range secretKeys {
+		deletes.Pairs[secretKey(n)] = nil
+	}
+	for neighbours := 1000; neighbours < 1400; neighbours += 50 {
+		purgeAmong(t, neighbours, deletes)
+	}
+}
+
+const secretKeys = 2000
+
+func secretKey(n int) string { return fmt.Sprintf("kesrm/secret%05d", n) }
+
+func purgeAmong(t *testing.T, neighbours int, deletion Edit) {
 	disk := memfs.New()
 	s := newSubject(t, 1, disk)
 	pairs := map[string][]byte{"kesrz": s.value(900_000)}
@@ -25,11 +39,11 @@ func purgeAmong(t *testing.T, neighbours int) {
 		pairs[fmt.Sprint("kesra", n)] = s.value(8)
 		pairs[fmt.Sprint("kesrz", n)] = s.value(8)
 	}
-	for n := range 2000 {
-		pairs[fmt.Sprintf("kesrm/secret%05d", n)] = bytes.Repeat([]byte("secret"), 1+n%2*20)
+	for n := range secretKeys {
+		pairs[secretKey(n)] = bytes.Repeat([]byte("secret"), 1+n%2*20)
 	}
 	s.save(Edit{Pairs: pairs})
-	s.save(Edit{Dropped: []engine.Range{{Start: []byte("kesrm/"), End: []byte("kesrm0")}}})
+	s.save(deletion)
 	s.space.Purge()
 	early, err := s.space.Purged()
 	s.must(err)

@@ -146,7 +146,6 @@ func (c *checkpoint) revise(index int) {
 		located = nil
 	}
 	if delta = c.amend(located, delta, changes); rewrites || deletes && 2*delta.deletions() > (base.runs()-1)*runLength {
-		p.low = c.boundAfterDrops(p.low, base, delta)
 		c.rewrite(p, base, delta, nil)
 	} else {
 		c.releaseBlock(p.delta)
