@@ -42,3 +42,5 @@ const SalvageRenewsPurge = fifth
 
 // MovesShiftNoNumber refuses the replay of a numbered write that was left behind by a history which only moved on.
 const MovesShiftNoNumber = fifth
+// SalvageFlagsCondemned has a re-seed say which of its stranded settings were of a deleted tenant, as a rejoin does.
+const SalvageFlagsCondemned = fifth

@@ -18,7 +18,7 @@ var sameKeyMutants = []mutant{
 	},
 	{
 		"send a deleted tenant's stranded quota unmarked",
-		[]edit{{"shard/apply/settings_undone.go", "s.Decision.Condemned = true", ""}},
+		[]edit{{"shard/keyspace/identity.go", "setting.Decision.Condemned = true", ""}},
 		catcher{"test/stories/deletions", "TestATenantThatASurvivorCreatesAgainTakesNoQuotaOfTheDeletedOne"},
 	},
 	{

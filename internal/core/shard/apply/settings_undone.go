@@ -21,18 +21,6 @@ import (
 // So the deposed region keeps each setting that it undoes, as one that awaits its tenant is kept (settings_lost.go),
 // and makes it again itself.
 
-// flagCondemned is for an entry of the outbox that is about to be undone. The survivor will file it before the erasure
-// that follows it, and must not give its settings to a later tenant. It reports whether it has changed the entry.
-func (c *Change) flagCondemned(e *shardpb.Entry) (marked bool) {
-	for _, s := range e.Settings {
-		if c.State.HasDeletions && c.ForCondemned(s.Tenant, s.Decision) {
-			s.Decision.Condemned = true
-			marked = true
-		}
-	}
-	return marked
-}
-
 // keepUndoneSettings is for an entry of the outbox that has just been undone.
 func (c *Change) keepUndoneSettings(e *shardpb.Entry) {
 	tenants := slices.Sorted(slices.Values(c.settingsOf(e)))

@@ -101,8 +101,7 @@ func (u *unwinding) take(in *ownership.Stranding, offset uint64) (e *shardpb.Ent
 		raw = u.rewrite(offset, e)
 		e.Undo = whole
 	}
-	marked := u.c.flagCondemned(e)
-	if marked {
+	if u.c.State.HasDeletions && u.c.FlagCondemned(e) {
 		raw = u.rewrite(offset, e)
 	}
 	size, u.Followed = len(raw)+u.Followed, 0

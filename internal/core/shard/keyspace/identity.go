@@ -123,3 +123,16 @@ func (s *Source) ForCondemned(name string, d *shardpb.Decision) bool {
 	of := Condemnation{Tenant: Identity{d.GetFirstHome(), d.GetCreation()}, FirstEpoch: d.GetFirstEpoch()}
 	return d.GetCondemned() || of.FirstEpoch != 0 && s.HasCondemnation(name, of)
 }
+
+// FlagCondemned marks an entry's settings whose tenants are condemned, and reports whether there were any. It is for an
+// entry that is about to be stranded. The survivor files that before the erasure that follows it, and must not give
+// its settings to a later tenant.
+func (s *Source) FlagCondemned(e *shardpb.Entry) (marked bool) {
+	for _, setting := range e.Settings {
+		if s.ForCondemned(setting.Tenant, setting.Decision) {
+			setting.Decision.Condemned = true
+			marked = true
+		}
+	}
+	return marked
+}

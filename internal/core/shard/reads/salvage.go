@@ -15,6 +15,7 @@ import (
 	"tidewell.dev/homeport/internal/core/shard/schema"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 	"tidewell.dev/homeport/internal/core/storage"
+	"tidewell.dev/homeport/internal/release"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
@@ -51,6 +52,9 @@ func (s *Replica) ReadSalvage(origin pb.Region, first uint64, lost LostValues, p
 				e = &shardpb.Entry{Kind: shardpb.Kind_KIND_RESTART}
 			}
 			r.identifySalvaged(p, e)
+			if r.View.HasDeletions && r.Allows(release.SalvageFlagsCondemned) {
+				r.FlagCondemned(e)
+			}
 			referable := p.Offset // An undo may still refer to the entries from here on.
 			if compact {
 				referable = max(r.View.Common+1, log.SpanAt(p.Offset).First)

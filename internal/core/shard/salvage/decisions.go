@@ -39,6 +39,9 @@ func (a *Audit) setAsideSetting(s *shardpb.Setting, unixMs int64) {
 	if s.Kind == shardpb.Kind_KIND_MOVE && d.Home != d.Origin && !a.arrived(d) {
 		return
 	}
+	if a.isOfCondemned(s) {
+		return
+	}
 	item := a.withLogs(&shardpb.Entry{UnixMs: unixMs})
 	a.Check(a.kinds.SpellOut(item, s))
 	if log := item.Known.Log(d.Origin); a.endUnknown && d.Again == nil && d.Offset > log.End {

@@ -16,6 +16,13 @@ func (a *Audit) wasPurged(item *shardpb.Item) bool {
 	return inForce && s.PurgedWrite(item.Write.Tenant, item.Origin, item.LogOffset)
 }
 
+// isOfCondemned is for a setting that is about to be set aside. The group would meet it before its tenant's erasure, and
+// might give it to a later tenant. It reads as wasPurged does.
+func (a *Audit) isOfCondemned(setting *shardpb.Setting) bool {
+	s := a.Apart()
+	return s.ForCondemned(setting.Tenant, setting.Decision)
+}
+
 func (a *Audit) SetAsideCondemned(name string, d keyspace.Condemnation) {
 	item := a.withLogs(keyspace.Erasure(name, d.Removal()))
 	item.FirstHome, item.Creation = d.Tenant.FirstHome, d.Tenant.Creation

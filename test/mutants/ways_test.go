@@ -1,0 +1,13 @@
+package mutants
+
+// waysMutants are in rules that only an operator's takeover, or the return of a lost disk, calls for.
+var waysMutants = []mutant{
+	oneEdit("salvage a deleted tenant's quota as any other",
+		"shard/reads/salvage.go", "r.FlagCondemned(e)", "",
+		catcher{deletionStories, "TestATenantThatASurvivorCreatesAgainTakesNoQuotaOfTheDeletedOne"}),
+	oneEdit("rescue a deleted tenant's quota from a returning disk",
+		"shard/salvage/decisions.go", "a.isOfCondemned(s)", "false",
+		catcher{deletionStories, "TestATenantThatIsCreatedAgainTakesNoQuotaOfADeletedOneFromAReturningDisk"}),
+}
+
+func init() { mutants = append(mutants, waysMutants...) }
