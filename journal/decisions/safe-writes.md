@@ -36,7 +36,7 @@ We guessed that the machinery for stranded creations and quotas could now go, ab
 | Creations and quotas in a cut (`router/before_safe_writes.go`), and the history of a quota's retries (`shard/quota_history.go`) | Only the earlier level uses them. A rolling upgrade must apply that level exactly, so they are kept apart. The first can go when `release.Oldest` passes it. The second also applies stored logs and decisions |
 | Items for creations, telling tenants of one name apart, and making a lost quota again | A rival takeover or a lost disk still undoes what was safe, and we promise to bring that back |
 
-The second row goes only if a name is never used twice, and a lost setting is only listed. Those narrow promises, and were not chosen. About ninety stories now run at the earlier level, since a cut set them up. Two stories set the same states up at the present level, with rival takeovers.
+The second row goes only if a name is never used twice, and a lost setting is only listed. Those narrow promises, and were not chosen. About ninety stories now run at the earlier level, since a cut set them up. Two stories set the same states up at the present level, with rival takeovers. (Later: [nearly all do](../findings/stories-at-the-shipped-level.md).)
 
 ## What stands
 

@@ -36,6 +36,7 @@ type Cluster struct {
 	// operatorAway keeps that operator from looking.
 	operatorAway bool
 	upsets
+	parting
 	// witnessDisk is nil while the witness has no folder.
 	witnessDisk *memfs.FS
 	// stoppedDate, unless zero, is what the operator's calendar always says.
@@ -71,7 +72,7 @@ func NewClusterOf(t *testing.T, nodes int, configure ...func(*core.Config)) *Clu
 func StartCluster(t testing.TB, nodes int, configure ...func(*core.Config)) *Cluster {
 	c := &Cluster{TB: t, World: sim.NewWorld(seedOf(t)), Nodes: map[pb.Region][]*Node{}}
 	c.Config = core.Config{Dir: "data", Cluster: "test", MemoryBytes: 1<<20 - 1<<20/6, Shards: 2, Witness: "witness:1"}
-	if startsBeforeUpgrade(t) {
+	if startsBeforeUpgrade(t) || WayOf(t) == ByACutBeforeTheUpgrade {
 		BeforeUpgrade(&c.Config)
 	}
 	for _, f := range configure {

@@ -12,12 +12,12 @@ import (
 // Strand has East make some writes that never reach West, which takes over. East is left dead.
 func (c *Cluster) Strand(tenant string, writes ...*pb.Request) {
 	c.Helper()
-	c.Cut()
+	c.Part()
 	for _, w := range writes {
 		c.Must(East, w)
 	}
 	c.Kill(East)
-	c.AwaitOwner(tenant, West)
+	c.TakeOverInWest(tenant)
 }
 
 func (c *Cluster) BringBack(region pb.Region) {
@@ -71,7 +71,7 @@ func (c *Cluster) StrandTenant() (name string) {
 	}
 	c.Create("acme", East)
 	c.Strand("acme", CreationUnder("sign-up", name, East), Put(name, "a", "1", ""), Put(name, "a", "2", ""), Put(name, "b", "1", ""))
-	c.Eventually("every shard is taken over", func() bool { return c.Status(West).Shards[0].Term == 2 })
+	c.Eventually("every shard is taken over", func() bool { return c.Status(West).Shards[0].Term >= 2 })
 	return name
 }
 
@@ -121,9 +121,11 @@ func (c *Cluster) ReadsTenant(tenant, key, want string) {
 
 // LoseInACut has East decide in a cut, and then start on empty folders. It returns East's real disks.
 func (c *Cluster) LoseInACut(decide func()) []*memfs.FS {
-	c.Cut()
+	c.Part()
 	decide()
 	disks := c.Disks(East)
+	c.Kill(East)
+	c.DeposeEast()
 	c.RestartWith(East, nil)
 	c.Heal()
 	c.AwaitOwner("acme", West)

@@ -20,7 +20,7 @@ func AtPreviousLevel(config *core.Config) { config.NewestLevel = release.Previou
 var beforeUpgrade sync.Map
 
 // StartBeforeUpgrade gives BeforeUpgrade to every cluster of a test and of its subtests, whichever helper makes it. It
-// is for a story that only the oldest level can tell, such as one that creates a tenant in a cut.
+// is for a story that only the oldest level can tell. One that strands a creation or a quota uses InEachWay.
 func StartBeforeUpgrade(t *testing.T) { beforeUpgrade.Store(t.Name(), true) }
 
 func startsBeforeUpgrade(t testing.TB) bool {

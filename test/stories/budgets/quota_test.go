@@ -50,29 +50,30 @@ func TestAQuotaHoldsThroughAMoveAndOverridesTheDefault(t *testing.T) {
 }
 
 func TestATakeoverUndoesSizesAndQuotasWithTheirEntries(t *testing.T) {
-	StartBeforeUpgrade(t)
-	c := NewCluster(t)
-	c.Create("acme", East)
-	c.Must(East, Put("acme", "a", "1", ""))
-	c.Must(East, SetQuota("acme", new(uint64(4)))) // It is not answered until West has it, so the cut cannot take it.
-	c.Cut()
-	c.Must(East, SetQuota("acme", new(uint64(100))))
-	c.Must(East, Put("acme", "b", "123456789", ""))
-	c.Kill(East)
-	c.AwaitOwner("acme", West)
-	c.Expect(pb.Code_CODE_QUOTA_EXCEEDED, West, Put("acme", "c", "12", ""))
-	c.Must(West, SetQuota("acme", new(uint64(5))))
-	c.Heal()
-	c.StartRegion(East)
-	c.Holds("acme", 1, 2, 5)
-	Equal(c, "undone quotas", c.Takeovers(West)[0].UndoneQuotas, 1)
+	InEachWay(t, func(t *testing.T) {
+		c := NewCluster(t)
+		c.Create("acme", East)
+		c.Must(East, Put("acme", "a", "1", ""))
+		c.Must(East, SetQuota("acme", new(uint64(4)))) // It is not answered until West has it, so the cut cannot take it.
+		c.Part()
+		c.Must(East, SetQuota("acme", new(uint64(100))))
+		c.Must(East, Put("acme", "b", "123456789", ""))
+		c.Kill(East)
+		c.TakeOverInWest("acme")
+		c.Expect(pb.Code_CODE_QUOTA_EXCEEDED, West, Put("acme", "c", "12", ""))
+		c.Must(West, SetQuota("acme", new(uint64(5))))
+		c.Heal()
+		c.StartRegion(East)
+		c.Holds("acme", 1, 2, 5)
+		Equal(c, "undone quotas", c.Takeovers(West)[0].UndoneQuotas, 1)
 
-	// A tenant may replay its own writes. Were replays exempt, it could strand puts and deletes in turn, and replay only the puts.
-	replay := Resolve(c.Ledger(West)[0].Id, false)
-	c.Expect(pb.Code_CODE_QUOTA_EXCEEDED, West, replay)
-	c.Must(West, SetQuota("acme", new(uint64(12))))
-	c.Must(West, replay)
-	c.Holds("acme", 2, 12, 12)
+		// A tenant may replay its own writes. Were replays exempt, it could strand puts and deletes in turn, and replay only the puts.
+		replay := Resolve(c.Ledger(West)[0].Id, false)
+		c.Expect(pb.Code_CODE_QUOTA_EXCEEDED, West, replay)
+		c.Must(West, SetQuota("acme", new(uint64(12))))
+		c.Must(West, replay)
+		c.Holds("acme", 2, 12, 12)
+	})
 }
 
 // The shard's new leader has yet to find its peer shard, but that is no cut.
@@ -103,17 +104,18 @@ func TestARepeatedChangeOfQuotaDoesNotUndoALaterOne(t *testing.T) {
 }
 
 func TestAChangeOfQuotaIsMadeOnceAcrossATakeover(t *testing.T) {
-	StartBeforeUpgrade(t)
-	c := NewCluster(t)
-	c.Create("acme", East)
-	c.Must(East, KeyedQuota("delivered", 100))
-	c.Must(East, SetQuota("acme", new(uint64(1000))))
-	c.Cut()
-	c.Must(East, KeyedQuota("stranded", 5))
-	c.Kill(East)
-	c.AwaitOwner("acme", West)
-	Equal(c, "the quota after a repeat", c.Must(West, KeyedQuota("delivered", 100)).GetTenant().GetMaxBytes(), 1000)
-	Equal(c, "the quota after the retry of a stranded change", c.Must(West, KeyedQuota("stranded", 5)).GetTenant().GetMaxBytes(), 5)
-	c.BringBack(East)
-	c.Holds("acme", 0, 0, 5)
+	InEachWay(t, func(t *testing.T) {
+		c := NewCluster(t)
+		c.Create("acme", East)
+		c.Must(East, KeyedQuota("delivered", 100))
+		c.Must(East, SetQuota("acme", new(uint64(1000))))
+		c.Part()
+		c.Must(East, KeyedQuota("stranded", 5))
+		c.Kill(East)
+		c.TakeOverInWest("acme")
+		Equal(c, "the quota after a repeat", c.Must(West, KeyedQuota("delivered", 100)).GetTenant().GetMaxBytes(), 1000)
+		Equal(c, "the quota after the retry of a stranded change", c.Must(West, KeyedQuota("stranded", 5)).GetTenant().GetMaxBytes(), 5)
+		c.BringBack(East)
+		c.Holds("acme", 0, 0, 5)
+	})
 }

@@ -63,22 +63,24 @@ func TestADiskWithNoIndexAndNoEntriesGivesBackItsOpenItems(t *testing.T) {
 
 // The quota that is in force is from an incarnation that the log's summary no longer names.
 func TestTheLastUnsentQuotaThatNoIndexLocatesReplacesAnOldOne(t *testing.T) {
-	StartBeforeUpgrade(t)
-	c := Stocked(t)
-	c.Must(East, SetQuota("acme", new(uint64(3<<30))))
-	c.RestartWith(East, c.Disks(East))
-	c.Converge()
-	c.Must(East, Put("acme", "a", "1", ""))
-	c.Checkpoint()
-	c.Cut()
-	c.Must(East, SetQuota("acme", new(uint64(1<<30))))
-	c.Must(East, SetQuota("acme", new(uint64(2<<30))))
-	c.PushOutOfTheRaftLog()
-	c.SpoilManifestsAndFooters()
-	c.StartRegion(East)
-	c.HealsItself()
-	c.Run(30 * time.Second)
-	c.WantQuota("acme", 2<<30)
+	InWays(t, []Way{ByACutBeforeTheUpgrade, ByARival}, func(t *testing.T) {
+		c := Stocked(t)
+		c.Must(East, SetQuota("acme", new(uint64(3<<30))))
+		c.RestartWith(East, c.Disks(East))
+		c.Converge()
+		c.Must(East, Put("acme", "a", "1", ""))
+		c.Checkpoint()
+		c.Part()
+		c.Must(East, SetQuota("acme", new(uint64(1<<30))))
+		c.Must(East, SetQuota("acme", new(uint64(2<<30))))
+		c.PushOutOfTheRaftLog()
+		c.SpoilManifestsAndFooters()
+		c.DeposeEast()
+		c.StartRegion(East)
+		c.HealsItself()
+		c.Run(30 * time.Second)
+		c.WantQuota("acme", 2<<30)
+	})
 }
 
 // wantMadeOnce forces both items of a record, with a client's write between them.

@@ -73,19 +73,23 @@ func TestWritesAfterALostEntryReachTheLedgerOfARegionThatHasTakenOver(t *testing
 }
 
 func TestATenantThatWasCreatedAfterALostEntryComesBackWithItsWrites(t *testing.T) {
-	StartBeforeUpgrade(t)
-	c := OneShard(t)
-	c.Cut()
-	c.Must(East, Put("acme", "lost", Scrambled("lost"), ""))
-	c.Must(East, Creation("zeta", East))
-	c.Must(East, Put("zeta", "a", `1`, ""))
-	c.LoseEntry(East, "lost")
-	c.Heal()
-	for _, item := range c.WantLedger("zeta:open a:open") {
-		c.Must(East, Force(item.Id))
-	}
-	c.WantLedger("zeta:replayed a:replayed")
-	Equal(c, "the record", string(c.Must(West, Get("zeta", "a", "")).GetGet().Value), `1`)
+	InEachWay(t, func(t *testing.T) {
+		c := OneShard(t)
+		c.Part()
+		c.Must(East, Put("acme", "lost", Scrambled("lost"), ""))
+		c.Must(East, Creation("zeta", East))
+		c.Must(East, Put("zeta", "a", `1`, ""))
+		c.SpoilLogs("lost", East)
+		c.Kill(East)
+		c.DeposeEast()
+		c.StartRegion(East)
+		c.Heal()
+		for _, item := range c.WantLedger("zeta:open a:open") {
+			c.Must(East, Force(item.Id))
+		}
+		c.WantLedger("zeta:replayed a:replayed")
+		Equal(c, "the record", string(c.Must(West, Get("zeta", "a", "")).GetGet().Value), `1`)
+	})
 }
 
 // The shard adopts a dictionary after the entry that is lost. Enough is written for the writes to be filed in several pieces.

@@ -152,14 +152,16 @@ func TestUnsentWritesAreFoundWithTheDictionaryThatTheyCarry(t *testing.T) {
 }
 
 func TestAnUnsentQuotaThatNoIndexLocatesIsSetAgain(t *testing.T) {
-	StartBeforeUpgrade(t)
-	c := Stocked(t)
-	c.Cut()
-	c.Must(East, SetQuota("acme", new(uint64(1<<30))))
-	c.PushOutOfTheRaftLog()
-	c.SpoilManifestsAndFooters()
-	c.StartRegion(East)
-	c.HealsItself()
-	c.Run(30 * time.Second)
-	c.WantQuota("acme", 1<<30)
+	InWays(t, []Way{ByACutBeforeTheUpgrade, ByARival}, func(t *testing.T) {
+		c := Stocked(t)
+		c.Part()
+		c.Must(East, SetQuota("acme", new(uint64(1<<30))))
+		c.PushOutOfTheRaftLog()
+		c.SpoilManifestsAndFooters()
+		c.DeposeEast()
+		c.StartRegion(East)
+		c.HealsItself()
+		c.Run(30 * time.Second)
+		c.WantQuota("acme", 1<<30)
+	})
 }

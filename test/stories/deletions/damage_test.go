@@ -25,22 +25,23 @@ func loseTheDocument(c *Cluster) {
 }
 
 func TestADeletionBesideANamesakesLostWriteStopsNobody(t *testing.T) {
-	StartBeforeUpgrade(t)
-	t.Parallel()
-	for size, document := range lostDocuments {
-		t.Run(size, func(t *testing.T) {
-			c := withAnnStranded(t, Put("shop", "order", document, ""))
-			c.BringBack(East)
-			loseTheDocument(c)
-			o := c.Begin(West, deletion("shop", ""))
-			for range 90 {
-				c.Must(West, Put("acme", "a", "1", ""))
-				c.Run(time.Second)
-			}
-			c.Ended(West, o, "done")
-			Equal(c, "Ann's open writes", c.Status(West).StrandedOpen, 1)
-		})
-	}
+	InEachWay(t, func(t *testing.T) {
+		t.Parallel()
+		for size, document := range lostDocuments {
+			t.Run(size, func(t *testing.T) {
+				c := withAnnStranded(t, Put("shop", "order", document, ""))
+				c.BringBack(East)
+				loseTheDocument(c)
+				o := c.Begin(West, deletion("shop", ""))
+				for range 90 {
+					c.Must(West, Put("acme", "a", "1", ""))
+					c.Run(time.Second)
+				}
+				c.Ended(West, o, "done")
+				Equal(c, "Ann's open writes", c.Status(West).StrandedOpen, 1)
+			})
+		}
+	})
 }
 
 func TestATenantsLostStrandedWriteGoesWithIt(t *testing.T) {
@@ -73,27 +74,28 @@ func TestANeighboursLostRecordHoldsUpNoPurge(t *testing.T) {
 }
 
 func TestADeletionKeepsTheDictionaryOfANamesakesLostWrite(t *testing.T) {
-	StartBeforeUpgrade(t)
-	c := withAcme(t)
-	document := Shaped("order", 1)
-	c.Cut()
-	c.Must(East, CreationUnder("ann", "shop", East))
-	c.PutCompressed(East, DictionaryFor(document), "shop", Scrambled("lost"), document)
-	c.Kill(East)
-	c.AwaitOwner("acme", West)
-	c.Must(West, CreationUnder("bob", "shop", West))
-	c.BringBack(East)
-	c.Checkpoint()
-	sound := c.Disks(West)[2]
-	loseTheDocument(c)
-	c.Run(2 * time.Minute)
-	o := c.Ended(West, c.Begin(West, deletion("shop", "")), "done")
-	c.Run(2 * time.Minute)
-	Equal(c, "that it is purged while its dictionaries are kept", purged(c, o), false)
-	c.PutBack(c.Nodes[West][2], sound)
-	c.Run(3 * time.Minute)
-	Equal(c, "Ann's document", string(c.ItemsOfShop()[1].Ops[0].Value), document)
-	c.Eventually("the operation says purged", func() bool { return purged(c, o) })
+	InEachWay(t, func(t *testing.T) {
+		c := withAcme(t)
+		document := Shaped("order", 1)
+		c.Part()
+		c.Must(East, CreationUnder("ann", "shop", East))
+		c.PutCompressed(East, DictionaryFor(document), "shop", Scrambled("lost"), document)
+		c.Kill(East)
+		c.TakeOverInWest("acme")
+		c.Must(West, CreationUnder("bob", "shop", West))
+		c.BringBack(East)
+		c.Checkpoint()
+		sound := c.Disks(West)[2]
+		loseTheDocument(c)
+		c.Run(2 * time.Minute)
+		o := c.Ended(West, c.Begin(West, deletion("shop", "")), "done")
+		c.Run(2 * time.Minute)
+		Equal(c, "that it is purged while its dictionaries are kept", purged(c, o), false)
+		c.PutBack(c.Nodes[West][2], sound)
+		c.Run(3 * time.Minute)
+		Equal(c, "Ann's document", string(c.ItemsOfShop()[1].Ops[0].Value), document)
+		c.Eventually("the operation says purged", func() bool { return purged(c, o) })
+	})
 }
 
 func TestANeighboursLostStrandedWriteHoldsUpNoPurge(t *testing.T) {

@@ -25,57 +25,60 @@ func bringAnnBack(c *Cluster) {
 }
 
 func TestAnotherTenantsWriteIsNoRetryOfAStrandedOne(t *testing.T) {
-	StartBeforeUpgrade(t)
-	t.Parallel()
-	for when, early := range map[string]bool{"before the item is filed": true, "afterwards": false} {
-		t.Run(when, func(t *testing.T) {
-			c := withAnnStranded(t, openingBalance())
-			if early {
+	InEachWay(t, func(t *testing.T) {
+		t.Parallel()
+		for when, early := range map[string]bool{"before the item is filed": true, "afterwards": false} {
+			t.Run(when, func(t *testing.T) {
+				c := withAnnStranded(t, openingBalance())
+				if early {
+					c.Must(West, openingBalance())
+				}
+				c.BringBack(East)
 				c.Must(West, openingBalance())
-			}
-			c.BringBack(East)
-			c.Must(West, openingBalance())
-			Equal(c, "the seq of Bob's repeat", c.Must(West, openingBalance()).GetCommit().Seq, 1)
-			Equal(c, "the ledger", c.Outline(), "open tenant, open earlier")
-			bringAnnBack(c)
-			Equal(c, "the replays that are refused", c.ReplayAll(West), "")
-			c.Converge()
-			c.ReadsTenant("shop", "balance", `{"n":0}`)
-		})
-	}
+				Equal(c, "the seq of Bob's repeat", c.Must(West, openingBalance()).GetCommit().Seq, 1)
+				Equal(c, "the ledger", c.Outline(), "open tenant, open earlier")
+				bringAnnBack(c)
+				Equal(c, "the replays that are refused", c.ReplayAll(West), "")
+				c.Converge()
+				c.ReadsTenant("shop", "balance", `{"n":0}`)
+			})
+		}
+	})
 }
 
 func TestItIsARetryOnceTheTenantsAreDeclaredOne(t *testing.T) {
-	StartBeforeUpgrade(t)
-	c := withAnnStranded(t, openingBalance())
-	c.BringBack(East)
-	c.Must(West, openingBalance())
-	c.Must(West, Put("shop", "balance", "5", ""))
-	c.Must(West, Force(c.ItemsOfShop()[0].Id))
-	c.Run(time.Second)
-	Equal(c, "the ledger", c.Outline(), "replayed, superseded")
-	c.ReadsTenant("shop", "balance", "5")
+	InEachWay(t, func(t *testing.T) {
+		c := withAnnStranded(t, openingBalance())
+		c.BringBack(East)
+		c.Must(West, openingBalance())
+		c.Must(West, Put("shop", "balance", "5", ""))
+		c.Must(West, Force(c.ItemsOfShop()[0].Id))
+		c.Run(time.Second)
+		Equal(c, "the ledger", c.Outline(), "replayed, superseded")
+		c.ReadsTenant("shop", "balance", "5")
+	})
 }
 
 func TestADecisionAboutAWriteSparesAnotherTenantsUnderTheSameKey(t *testing.T) {
-	StartBeforeUpgrade(t)
-	t.Parallel()
-	for want, discard := range map[string]bool{
-		"open tenant, open earlier, discarded": true,
-		"open tenant, open earlier, replayed":  false,
-	} {
-		t.Run(want, func(t *testing.T) {
-			c := withAcme(t)
-			c.Strand("acme", CreationUnder("ann", "shop", East), openingBalance())
-			c.Must(West, CreationUnder("bob", "shop", West))
-			c.BringBack(East)
-			c.StrandInWest(openingBalance())
-			c.BringBack(West)
-			items := c.ItemsOfShop()
-			c.Must(East, Resolve(items[2].Id, discard))
-			Equal(c, "the ledger", c.Outline(), want)
-		})
-	}
+	InEachWay(t, func(t *testing.T) {
+		t.Parallel()
+		for want, discard := range map[string]bool{
+			"open tenant, open earlier, discarded": true,
+			"open tenant, open earlier, replayed":  false,
+		} {
+			t.Run(want, func(t *testing.T) {
+				c := withAcme(t)
+				c.Strand("acme", CreationUnder("ann", "shop", East), openingBalance())
+				c.Must(West, CreationUnder("bob", "shop", West))
+				c.BringBack(East)
+				c.StrandInWest(openingBalance())
+				c.BringBack(West)
+				items := c.ItemsOfShop()
+				c.Must(East, Resolve(items[2].Id, discard))
+				Equal(c, "the ledger", c.Outline(), want)
+			})
+		}
+	})
 }
 
 func inPlaceOf(item *pb.StrandedWrite) *pb.Request {
@@ -85,58 +88,61 @@ func inPlaceOf(item *pb.StrandedWrite) *pb.Request {
 }
 
 func TestNoCommitResolvesAWriteOfItsTenantsNamesake(t *testing.T) {
-	StartBeforeUpgrade(t)
-	t.Parallel()
-	begin := func(t *testing.T) (*Cluster, *pb.StrandedWrite) {
-		c := withAnnStranded(t, openingBalance())
-		c.BringBack(East)
-		return c, c.ItemsOfShop()[1]
-	}
-	t.Run("after its retry", func(t *testing.T) {
-		c, write := begin(t)
-		c.Must(West, openingBalance())
-		c.Expect(pb.Code_CODE_PRECONDITION_FAILED, West, inPlaceOf(write))
-	})
-	t.Run("before its retry", func(t *testing.T) {
-		c, write := begin(t)
-		c.Expect(pb.Code_CODE_PRECONDITION_FAILED, West, inPlaceOf(write))
-		c.Must(West, openingBalance())
-	})
-	t.Run("until its creation is forced", func(t *testing.T) {
-		c, write := begin(t)
-		c.Must(West, Force(c.ItemsOfShop()[0].Id))
-		c.Must(West, inPlaceOf(write))
-		c.Expect(pb.Code_CODE_CONFLICT, West, openingBalance())
+	InEachWay(t, func(t *testing.T) {
+		t.Parallel()
+		begin := func(t *testing.T) (*Cluster, *pb.StrandedWrite) {
+			c := withAnnStranded(t, openingBalance())
+			c.BringBack(East)
+			return c, c.ItemsOfShop()[1]
+		}
+		t.Run("after its retry", func(t *testing.T) {
+			c, write := begin(t)
+			c.Must(West, openingBalance())
+			c.Expect(pb.Code_CODE_PRECONDITION_FAILED, West, inPlaceOf(write))
+		})
+		t.Run("before its retry", func(t *testing.T) {
+			c, write := begin(t)
+			c.Expect(pb.Code_CODE_PRECONDITION_FAILED, West, inPlaceOf(write))
+			c.Must(West, openingBalance())
+		})
+		t.Run("until its creation is forced", func(t *testing.T) {
+			c, write := begin(t)
+			c.Must(West, Force(c.ItemsOfShop()[0].Id))
+			c.Must(West, inPlaceOf(write))
+			c.Expect(pb.Code_CODE_CONFLICT, West, openingBalance())
+		})
 	})
 }
 
 func TestAPurgeLeavesAnotherTenantsStrandedEditsInOrder(t *testing.T) {
-	StartBeforeUpgrade(t)
-	sale := Put("shop", "stock", "", "")
-	sale.GetCommit().Ops[0].Add = &pb.Add{Path: "/n", By: -5}
-	c := withAnnStranded(t, Put("shop", "stock", `{"n":10}`, ""), Put("shop", "stock", `{"n":100}`, ""), sale)
-	c.BringBack(East)
-	bringAnnBack(c)
-	items := c.ItemsOfShop()
-	c.Must(West, Resolve(items[1].Id, false))
-	c.Expect(pb.Code_CODE_PRECONDITION_FAILED, West, Resolve(items[3].Id, false))
-	c.Converge()
-	Equal(c, "the replays that are refused", c.ReplayAll(West), "")
-	c.Converge()
-	c.ReadsTenant("shop", "stock", `{"n":95}`)
+	InEachWay(t, func(t *testing.T) {
+		sale := Put("shop", "stock", "", "")
+		sale.GetCommit().Ops[0].Add = &pb.Add{Path: "/n", By: -5}
+		c := withAnnStranded(t, Put("shop", "stock", `{"n":10}`, ""), Put("shop", "stock", `{"n":100}`, ""), sale)
+		c.BringBack(East)
+		bringAnnBack(c)
+		items := c.ItemsOfShop()
+		c.Must(West, Resolve(items[1].Id, false))
+		c.Expect(pb.Code_CODE_PRECONDITION_FAILED, West, Resolve(items[3].Id, false))
+		c.Converge()
+		Equal(c, "the replays that are refused", c.ReplayAll(West), "")
+		c.Converge()
+		c.ReadsTenant("shop", "stock", `{"n":95}`)
+	})
 }
 
 func TestAPurgeLeavesTheKeysOfAnotherTenantsStrandedQuotas(t *testing.T) {
-	StartBeforeUpgrade(t)
-	first := func() *pb.Request {
-		request := KeyedQuota("first", 1<<20)
-		request.GetSetQuota().Tenant = "shop"
-		return request
-	}
-	c := withAnnStranded(t, first(), SetQuota("shop", new(uint64(2<<20))), SetQuota("shop", new(uint64(3<<20))))
-	c.BringBack(East)
-	bringAnnBack(c)
-	c.Must(West, first())
-	c.Converge()
-	c.WantQuota("shop", 3<<20)
+	InEachWay(t, func(t *testing.T) {
+		first := func() *pb.Request {
+			request := KeyedQuota("first", 1<<20)
+			request.GetSetQuota().Tenant = "shop"
+			return request
+		}
+		c := withAnnStranded(t, first(), SetQuota("shop", new(uint64(2<<20))), SetQuota("shop", new(uint64(3<<20))))
+		c.BringBack(East)
+		bringAnnBack(c)
+		c.Must(West, first())
+		c.Converge()
+		c.WantQuota("shop", 3<<20)
+	})
 }

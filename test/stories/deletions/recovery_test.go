@@ -1,6 +1,7 @@
 package deletions
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -28,7 +29,8 @@ func wantEmptyLedger(c *Cluster) {
 func firstOperation(c *Cluster, region pb.Region) *pb.Operation {
 	list := &pb.Request{Body: &pb.Request_ListOperations{ListOperations: &pb.ListOperationsRequest{}}}
 	newestFirst := c.Poll(region, list, func(r *pb.Response) bool { return r.GetError() == nil }).GetListOperations().Items
-	return newestFirst[len(newestFirst)-1]
+	deletions := slices.DeleteFunc(newestFirst, func(o *pb.Operation) bool { return o.Kind != "delete" })
+	return deletions[len(deletions)-1]
 }
 
 func awaitCleanFiles(c *Cluster) {
@@ -76,33 +78,35 @@ func TestAStrandedDeletionIsMadeAgain(t *testing.T) {
 }
 
 func TestATenantWhoseCreationAndDeletionAreBothStrandedStaysDeleted(t *testing.T) {
-	StartBeforeUpgrade(t)
-	c := withAcme(t)
-	deleteAcme(c, West)
-	c.Strand("acm", Creation("shop", East), PutManyShaped("shop", secret), secretPut("shop", "1"), deletion("shop", ""))
-	c.Heal()
-	c.StartRegion(East)
-	o := c.Ended(East, firstOperation(c, East), "done")
-	wantEmptyLedger(c)
-	wantNoRouteToTheSecret(c)
-	wantCounted(c, "shop", 2)
-	awaitPurge(c, o)
+	InEachWay(t, func(t *testing.T) {
+		c := withAcme(t)
+		deleteAcme(c, West)
+		c.Strand("acm", Creation("shop", East), PutManyShaped("shop", secret), secretPut("shop", "1"), deletion("shop", ""))
+		c.Heal()
+		c.StartRegion(East)
+		o := c.Ended(East, firstOperation(c, East), "done")
+		wantEmptyLedger(c)
+		wantNoRouteToTheSecret(c)
+		wantCounted(c, "shop", 2)
+		awaitPurge(c, o)
+	})
 }
 
 func TestADeletionSparesTheStrandedWritesOfAnotherTenantOfTheName(t *testing.T) {
-	StartBeforeUpgrade(t)
-	c := withAcme(t)
-	deleteAcme(c, West)
-	c.Strand("acm", CreationUnder("first", "shop", East), PutManyShaped("shop", "other"))
-	c.Must(West, CreationUnder("second", "shop", West))
-	c.Must(West, PutManyShaped("shop", secret))
-	c.BringBack(East)
-	awaitPurge(c, c.Ended(West, c.Begin(West, deletion("shop", "")), "done"))
-	wantCounted(c, "shop", 0)
-	c.RestartInTurn(West) // so that no dictionary is left in memory
-	Equal(c, "the replays that are refused", c.ReplayAll(West), "")
-	c.Converge()
-	c.ReadsTenant("shop", "other1", Shaped("other", 1))
+	InEachWay(t, func(t *testing.T) {
+		c := withAcme(t)
+		deleteAcme(c, West)
+		c.Strand("acm", CreationUnder("first", "shop", East), PutManyShaped("shop", "other"))
+		c.Must(West, CreationUnder("second", "shop", West))
+		c.Must(West, PutManyShaped("shop", secret))
+		c.BringBack(East)
+		awaitPurge(c, c.Ended(West, c.Begin(West, deletion("shop", "")), "done"))
+		wantCounted(c, "shop", 0)
+		c.RestartInTurn(West) // so that no dictionary is left in memory
+		Equal(c, "the replays that are refused", c.ReplayAll(West), "")
+		c.Converge()
+		c.ReadsTenant("shop", "other1", Shaped("other", 1))
+	})
 }
 
 // deleteBesideOldDisks returns disks that each have the deleted tenant, and writes to it that nobody else has.

@@ -45,44 +45,45 @@ func TestADeletionThatIsRepeatedAtTheSurvivorSparesTheNextTenant(t *testing.T) {
 }
 
 func TestARepeatOfAStrandedDeletionSparesTheSurvivorsOwnTenant(t *testing.T) {
-	StartBeforeUpgrade(t)
-	c := withAcme(t)
-	c.Strand("acme", CreationUnder("first", "shop", East), deletion("shop", "once"))
-	c.Must(West, CreationUnder("second", "shop", West))
-	c.Must(West, Put("shop", "new", "1", ""))
-	c.Expect(pb.Code_CODE_UNAVAILABLE, West, deletion("shop", "once"))
-	older := c.Begin(West, deletion("acme", "of a tenant from before the takeover"))
-	c.BringBack(East)
-	c.Ended(West, older, "done")
-	c.Ended(West, c.Begin(West, deletion("shop", "once")), "done")
-	c.ReadsTenant("shop", "new", "1")
-	c.Ended(West, c.Begin(West, deletion("shop", "another")), "done")
-	c.Expect(pb.Code_CODE_TENANT_NOT_FOUND, West, Get("shop", "new", ""))
+	InWays(t, []Way{ByACutBeforeTheUpgrade, ByOldDisks}, func(t *testing.T) {
+		c := withAcme(t)
+		c.Strand("acme", CreationUnder("first", "shop", East), deletion("shop", "once"))
+		c.Must(West, CreationUnder("second", "shop", West))
+		c.Must(West, Put("shop", "new", "1", ""))
+		c.Expect(pb.Code_CODE_UNAVAILABLE, West, deletion("shop", "once"))
+		older := c.Begin(West, deletion("acme", "of a tenant from before the takeover"))
+		c.BringBack(East)
+		c.Ended(West, older, "done")
+		c.Ended(West, c.Begin(West, deletion("shop", "once")), "done")
+		c.ReadsTenant("shop", "new", "1")
+		c.Ended(West, c.Begin(West, deletion("shop", "another")), "done")
+		c.Expect(pb.Code_CODE_TENANT_NOT_FOUND, West, Get("shop", "new", ""))
+	})
 }
 
 // East creates its tenant in the cut, before its own takeover. West has deleted another of the name.
 func TestARepeatSparesATenantThatARivalCreatedBeforeItsTakeover(t *testing.T) {
-	StartBeforeUpgrade(t)
-	c := withAcme(t, TwoSites)
-	c.Cut()
-	c.Must(East, CreationUnder("first", "shop", East))
-	c.Must(East, Put("shop", "kept", "1", ""))
-	for _, n := range c.Nodes[East] {
-		n.Machine.Pause()
-	}
-	c.Run(5 * time.Second)
-	c.Must(West, ConfirmDown(East))
-	c.AwaitOwner("acme", West)
-	c.Must(West, CreationUnder("second", "shop", West))
-	c.Begin(West, deletion("shop", ""))
-	c.Begin(West, deletion("shop", "once"))
-	c.Kill(West)
-	for _, n := range c.Nodes[East] {
-		n.Machine.Resume()
-	}
-	c.Ended(East, c.Begin(East, ConfirmDown(West)), "done")
-	c.Expect(pb.Code_CODE_UNAVAILABLE, East, deletion("shop", "once"))
-	c.Must(East, Get("shop", "kept", ""))
+	InWays(t, []Way{ByACutBeforeTheUpgrade, ByAFailingLink}, func(t *testing.T) {
+		c := withAcme(t, TwoSites)
+		c.CutOff(East, CreationUnder("first", "shop", East))
+		for _, n := range c.Nodes[East] {
+			n.Machine.Pause()
+		}
+		c.Run(5 * time.Second)
+		c.Must(West, ConfirmDown(East))
+		c.AwaitOwner("acme", West)
+		c.Must(West, CreationUnder("second", "shop", West))
+		c.Begin(West, deletion("shop", ""))
+		c.Begin(West, deletion("shop", "once"))
+		c.Kill(West)
+		for _, n := range c.Nodes[East] {
+			n.Machine.Resume()
+		}
+		c.Ended(East, c.Begin(East, ConfirmDown(West)), "done")
+		c.Must(East, Put("shop", "kept", "1", ""))
+		c.Expect(pb.Code_CODE_UNAVAILABLE, East, deletion("shop", "once"))
+		c.Must(East, Get("shop", "kept", ""))
+	})
 }
 
 func TestADiskThatAloneHasADeletionHandsItsRequestOver(t *testing.T) {

@@ -18,29 +18,32 @@ func withAWriteThatGoesByName(t *testing.T) (c *Cluster, creation, write *pb.Str
 }
 
 func TestAResolvedWriteIsNotMadeOnceItsCreationIsDiscarded(t *testing.T) {
-	StartBeforeUpgrade(t)
-	c, creation, write := withAWriteThatGoesByName(t)
-	c.Must(West, inPlaceOf(write))
-	c.Must(West, Resolve(creation.Id, true))
-	c.Expect(pb.Code_CODE_CONFLICT, West, openingBalance())
+	InEachWay(t, func(t *testing.T) {
+		c, creation, write := withAWriteThatGoesByName(t)
+		c.Must(West, inPlaceOf(write))
+		c.Must(West, Resolve(creation.Id, true))
+		c.Expect(pb.Code_CODE_CONFLICT, West, openingBalance())
+	})
 }
 
 func TestAStrandedCommitIsNotReplayedInPlaceOfAWriteThatHasBecomeAnothers(t *testing.T) {
-	StartBeforeUpgrade(t)
-	c, creation, write := withAWriteThatGoesByName(t)
-	c.StrandInWest(inPlaceOf(write))
-	c.BringBack(West)
-	c.Must(East, Resolve(creation.Id, true))
-	c.Must(East, openingBalance())
-	c.Expect(pb.Code_CODE_PRECONDITION_FAILED, East, Force(c.ItemsOfShop()[2].Id))
+	InEachWay(t, func(t *testing.T) {
+		c, creation, write := withAWriteThatGoesByName(t)
+		c.StrandInWest(inPlaceOf(write))
+		c.BringBack(West)
+		c.Must(East, Resolve(creation.Id, true))
+		c.Must(East, openingBalance())
+		c.Expect(pb.Code_CODE_PRECONDITION_FAILED, East, Force(c.ItemsOfShop()[2].Id))
+	})
 }
 
 func TestNoCommitResolvesAnothersWriteThroughAStrandedCommit(t *testing.T) {
-	StartBeforeUpgrade(t)
-	c, creation, write := withAWriteThatGoesByName(t)
-	c.StrandInWest(inPlaceOf(write))
-	c.BringBack(West)
-	c.Must(East, Resolve(creation.Id, true))
-	c.Must(East, openingBalance())
-	c.Expect(pb.Code_CODE_PRECONDITION_FAILED, East, inPlaceOf(c.ItemsOfShop()[2]))
+	InEachWay(t, func(t *testing.T) {
+		c, creation, write := withAWriteThatGoesByName(t)
+		c.StrandInWest(inPlaceOf(write))
+		c.BringBack(West)
+		c.Must(East, Resolve(creation.Id, true))
+		c.Must(East, openingBalance())
+		c.Expect(pb.Code_CODE_PRECONDITION_FAILED, East, inPlaceOf(c.ItemsOfShop()[2]))
+	})
 }

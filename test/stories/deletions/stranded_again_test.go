@@ -47,11 +47,12 @@ func ledgerShows(c *Cluster, key string) bool {
 }
 
 func TestADeletionTakesWritesThatFollowALosingAttemptAtItsCreation(t *testing.T) {
-	StartBeforeUpgrade(t)
-	c := withALosingAttempt(t)
-	strandAWriteOfShop(c)
-	deleteShop(c)
-	Equal(c, "that the ledger shows the document", ledgerShows(c, "stranded"), false)
+	InEachWay(t, func(t *testing.T) {
+		c := withALosingAttempt(t)
+		strandAWriteOfShop(c)
+		deleteShop(c)
+		Equal(c, "that the ledger shows the document", ledgerShows(c, "stranded"), false)
+	})
 }
 
 func TestADeletionTakesALosingAttemptsWritesAndThoseOfAForgottenEpoch(t *testing.T) {

@@ -95,17 +95,18 @@ func TestASummaryCountsTheQuotaThatEarlierReplaysWouldUse(t *testing.T) {
 }
 
 func TestABulkReplayBringsBackAStrandedTenantAndWaitsForTheRejoin(t *testing.T) {
-	StartBeforeUpgrade(t)
-	c := NewCluster(t)
-	name := c.StrandTenant()
-	early := c.Ended(West, c.Begin(West, ReplayClean("")), "done")
-	Equal(c, "that it warns of the ledger", strings.Contains(early.Detail, "not complete"), true)
-	c.Heal()
-	c.StartRegion(East)
-	c.RunUntil(time.Minute, func() bool { return c.Nodes[West][0].Core.Vitals().Standing.LinkUp })
-	c.Done(West, c.Begin(West, ReplayClean("")), 4)
-	c.Converge()
-	c.ReadsTenant(name, "a", "2")
+	InEachWay(t, func(t *testing.T) {
+		c := NewCluster(t)
+		name := c.StrandTenant()
+		early := c.Ended(West, c.Begin(West, ReplayClean("")), "done")
+		Equal(c, "that it warns of the ledger", strings.Contains(early.Detail, "not complete"), true)
+		c.Heal()
+		c.StartRegion(East)
+		c.RunUntil(time.Minute, func() bool { return c.Nodes[West][0].Core.Vitals().Standing.LinkUp })
+		c.Done(West, c.Begin(West, ReplayClean("")), 4)
+		c.Converge()
+		c.ReadsTenant(name, "a", "2")
+	})
 }
 
 // longChain is enough writes to one record for several steps.

@@ -71,15 +71,16 @@ func TestAnItemOnItsWayToTheOwnerIsNotSaidNotToExist(t *testing.T) {
 
 // journal/details/the-ledger.md: with another home "it may be somebody else's tenant, so the writes wait until the creation is replayed by force".
 func TestForceDoesNotPutAWriteIntoATenantWithAnotherHome(t *testing.T) {
-	StartBeforeUpgrade(t)
-	c := NewCluster(t)
-	name := c.StrandTenant()
-	c.Must(West, Creation(name, West))
-	c.BringBack(East)
-	Equal(c, "the ledger", c.Outline(), "open tenant, open earlier, open earlier, open earlier")
-	if c.Do(West, Force(c.Ledger(West)[1].Id)).GetError() == nil {
-		t.Fatalf("the other tenant now has a=%s, and the items are: %s", c.Document(name, "a"), c.Outline())
-	}
+	InEachWay(t, func(t *testing.T) {
+		c := NewCluster(t)
+		name := c.StrandTenant()
+		c.Must(West, Creation(name, West))
+		c.BringBack(East)
+		Equal(c, "the ledger", c.Outline(), "open tenant, open earlier, open earlier, open earlier")
+		if c.Do(West, Force(c.Ledger(West)[1].Id)).GetError() == nil {
+			t.Fatalf("the other tenant now has a=%s, and the items are: %s", c.Document(name, "a"), c.Outline())
+		}
+	})
 }
 
 // reseedWithoutAnItem strands a put of "x" and then a put of another key, or of "x" again, whose item then refers to the first for
@@ -146,21 +147,22 @@ func TestAStrandedDiscardIsMadeAgain(t *testing.T) {
 }
 
 func TestAStrandedQuotaIsMadeAgainUnlessThereWasALaterOne(t *testing.T) {
-	StartBeforeUpgrade(t)
-	for later, want := range map[bool]uint64{false: 20, true: 30} {
-		t.Run(fmt.Sprint("a later one: ", later), func(t *testing.T) {
-			c := NewCluster(t)
-			c.Create("acme", East)
-			if c.Strand("acme", SetQuota("acme", new(uint64(10))), SetQuota("acme", new(uint64(20)))); later {
-				c.Must(West, SetQuota("acme", new(uint64(30))))
-			}
-			c.BringBack(East)
-			for _, region := range []pb.Region{East, West} {
-				Equal(c, "the quota", c.Tenant(region, "acme").GetMaxBytes(), want)
-				Equal(c, "who is named", fmt.Sprint(c.Takeovers(region)[0].UndoneSettingsOf), "[acme]")
-			}
-		})
-	}
+	InEachWay(t, func(t *testing.T) {
+		for later, want := range map[bool]uint64{false: 20, true: 30} {
+			t.Run(fmt.Sprint("a later one: ", later), func(t *testing.T) {
+				c := NewCluster(t)
+				c.Create("acme", East)
+				if c.Strand("acme", SetQuota("acme", new(uint64(10))), SetQuota("acme", new(uint64(20)))); later {
+					c.Must(West, SetQuota("acme", new(uint64(30))))
+				}
+				c.BringBack(East)
+				for _, region := range []pb.Region{East, West} {
+					Equal(c, "the quota", c.Tenant(region, "acme").GetMaxBytes(), want)
+					Equal(c, "who is named", fmt.Sprint(c.Takeovers(region)[0].UndoneSettingsOf), "[acme]")
+				}
+			})
+		}
+	})
 }
 
 func TestAnItemThatWouldPassAQuotaSaysSo(t *testing.T) {
@@ -201,18 +203,19 @@ func TestADiscardIsNotAcknowledgedWhileADeposedRegionCouldStillReplayItsWrite(t 
 
 // A takeover names only the first few tenants of a shard whose settings it undid. The others get theirs back all the same.
 func TestStrandedQuotasAreMadeAgainForMoreTenantsThanATakeoverNames(t *testing.T) {
-	StartBeforeUpgrade(t)
-	c := NewCluster(t, func(config *core.Config) { config.Shards = 1 })
-	var quotas []*pb.Request
-	for i := range limits.NamedTenants + 5 {
-		c.Create(fmt.Sprint("shop-", i), East)
-		quotas = append(quotas, SetQuota(fmt.Sprint("shop-", i), new(uint64(10))))
-	}
-	c.Strand("shop-0", quotas...)
-	c.BringBack(East)
-	for i := range quotas {
-		Equal(c, "the quota", c.Tenant(East, fmt.Sprint("shop-", i)).GetMaxBytes(), 10)
-	}
+	InEachWay(t, func(t *testing.T) {
+		c := NewCluster(t, func(config *core.Config) { config.Shards = 1 })
+		var quotas []*pb.Request
+		for i := range limits.NamedTenants + 5 {
+			c.Create(fmt.Sprint("shop-", i), East)
+			quotas = append(quotas, SetQuota(fmt.Sprint("shop-", i), new(uint64(10))))
+		}
+		c.Strand("shop-0", quotas...)
+		c.BringBack(East)
+		for i := range quotas {
+			Equal(c, "the quota", c.Tenant(East, fmt.Sprint("shop-", i)).GetMaxBytes(), 10)
+		}
+	})
 }
 
 // West takes over in turn before East has heard of its stranded discard. So West finds that itself, as it goes through its ledger.

@@ -150,59 +150,61 @@ func TestForcingWritesInOrderEndsWithTheLastThoughItsPieceWasMadeBefore(t *testi
 }
 
 func TestARescuedImportComesBackAboveItsEpoch(t *testing.T) {
-	StartBeforeUpgrade(t)
-	for _, how := range []string{"replayed", "named again before", "named again after"} {
-		for _, lost := range []string{"entry", "row", "command"} {
-			t.Run(how+"/"+lost, func(t *testing.T) {
-				c := Stocked(t)
-				var was uint64
-				importShop := func() {
-					imported := CreationUnder("alice", "shop", East)
-					imported.GetCreateTenant().AfterEpoch = 50 * EpochsPerBump
-					was = c.Must(East, imported).GetCreateTenant().Tenant.Epoch
-				}
-				var comeBack func()
-				switch lost {
-				case "entry":
-					disks := c.LoseInACut(importShop)
-					comeBack = func() { c.HandOver(0, disks[0]) }
-				case "row":
-					disks := c.LoseInBothRegions(importShop)
-					comeBack = func() { c.HandOver(0, disks[0]) }
-				case "command":
-					c.Cut()
-					c.Must(East, Put("acme", "lost", Scrambled("lost"), ""))
-					importShop()
-					c.SpoilLogs("lost", East)
-					c.Kill(East)
-					disks := c.Disks(East)
-					c.Heal()
-					c.AwaitOwner("acme", West)
-					comeBack = func() { c.RestartWith(East, disks); c.Converge(); c.Run(30 * time.Second) }
-				}
-				if how == "named again before" {
-					c.Must(West, CreationUnder("bob", "shop", West))
-				}
-				if comeBack(); how == "named again after" {
-					c.Must(West, CreationUnder("bob", "shop", West))
-				}
-				c.Must(West, Force(c.ItemsOfShop()[0].Id))
-				c.Converge()
-				if is := c.Tenant(West, "shop").Epoch; is <= was {
-					t.Fatalf("the tenant had epoch %d, and now has %d", was, is)
-				}
-			})
+	InEachWay(t, func(t *testing.T) {
+		for _, how := range []string{"replayed", "named again before", "named again after"} {
+			for _, lost := range []string{"entry", "row", "command"} {
+				t.Run(how+"/"+lost, func(t *testing.T) {
+					c := Stocked(t)
+					var was uint64
+					importShop := func() {
+						imported := CreationUnder("alice", "shop", East)
+						imported.GetCreateTenant().AfterEpoch = 50 * EpochsPerBump
+						was = c.Must(East, imported).GetCreateTenant().Tenant.Epoch
+					}
+					var comeBack func()
+					switch lost {
+					case "entry":
+						disks := c.LoseInACut(importShop)
+						comeBack = func() { c.HandOver(0, disks[0]) }
+					case "row":
+						disks := c.LoseInBothRegions(importShop)
+						comeBack = func() { c.HandOver(0, disks[0]) }
+					case "command":
+						c.Part()
+						c.Must(East, Put("acme", "lost", Scrambled("lost"), ""))
+						importShop()
+						c.SpoilLogs("lost", East)
+						c.Kill(East)
+						disks := c.Disks(East)
+						c.Heal()
+						c.TakeOverInWest("acme")
+						comeBack = func() { c.RestartWith(East, disks); c.Converge(); c.Run(30 * time.Second) }
+					}
+					if how == "named again before" {
+						c.Must(West, CreationUnder("bob", "shop", West))
+					}
+					if comeBack(); how == "named again after" {
+						c.Must(West, CreationUnder("bob", "shop", West))
+					}
+					c.Must(West, Force(c.ItemsOfShop()[0].Id))
+					c.Converge()
+					if is := c.Tenant(West, "shop").Epoch; is <= was {
+						t.Fatalf("the tenant had epoch %d, and now has %d", was, is)
+					}
+				})
+			}
 		}
-	}
+	})
 }
 
 func TestAStrandedQuotaReachesItsTenantThoughTheCreationWasRetriedBeforeTheRejoin(t *testing.T) {
-	StartBeforeUpgrade(t)
-	c := OneShard(t)
-	c.Strand("acme", CreationUnder("alice", "shop", East), SetQuota("shop", new(uint64(1<<30))))
-	c.Must(West, CreationUnder("alice", "shop", East))
-	c.BringBack(East)
-	c.WantQuota("shop", 1<<30)
+	InEachWay(t, func(t *testing.T) {
+		c := OneShard(t)
+		c.Strand("acme", CreationUnder("alice", "shop", East), SetQuota("shop", new(uint64(1<<30))))
+		c.Must(West, CreationUnder("alice", "shop", East))
+		c.BringBack(East)
+		c.WantQuota("shop", 1<<30)
+	})
 }
 
 // The first disk's log ends with the delete, and the second's next entry puts the record again. Their names must not order them by chance.

@@ -12,95 +12,99 @@ import (
 )
 
 func TestAStrandedTenantComesBackWithItsWrites(t *testing.T) {
-	StartBeforeUpgrade(t)
-	c := NewCluster(t)
-	name := c.StrandTenant()
-	c.BringBack(East)
-	Equal(c, "the ledger", c.Outline(), "open, open earlier, open earlier, open earlier")
-	items := c.Ledger(East)
-	Equal(c, "the first item", fmt.Sprint(items[0].Kind, " ", items[0].Home.Name()), "creation east")
-	c.Expect(pb.Code_CODE_TENANT_NOT_FOUND, East, Force(items[1].Id))
+	InEachWay(t, func(t *testing.T) {
+		c := NewCluster(t)
+		name := c.StrandTenant()
+		c.BringBack(East)
+		Equal(c, "the ledger", c.Outline(), "open, open earlier, open earlier, open earlier")
+		items := c.Ledger(East)
+		Equal(c, "the first item", fmt.Sprint(items[0].Kind, " ", items[0].Home.Name()), "creation east")
+		c.Expect(pb.Code_CODE_TENANT_NOT_FOUND, East, Force(items[1].Id))
 
-	Equal(c, "what was refused", c.ReplayAll(East), "")
-	Equal(c, "the ledger", c.Outline(), "replayed, replayed, replayed, replayed")
-	c.FailBack(name)
-	got := c.Must(East, Get(name, "a", "")).GetGet()
-	Equal(c, "the record", string(got.Value), "2")
-	Equal(c, "a higher epoch", got.Epoch > items[0].Epoch, true)
-	c.Expect(pb.Code_CODE_STRANDED, East, Get(name, "a", items[1].Token))
+		Equal(c, "what was refused", c.ReplayAll(East), "")
+		Equal(c, "the ledger", c.Outline(), "replayed, replayed, replayed, replayed")
+		c.FailBack(name)
+		got := c.Must(East, Get(name, "a", "")).GetGet()
+		Equal(c, "the record", string(got.Value), "2")
+		Equal(c, "a higher epoch", got.Epoch > items[0].Epoch, true)
+		c.Expect(pb.Code_CODE_STRANDED, East, Get(name, "a", items[1].Token))
+	})
 }
 
 func TestAProgramThatKnowsOnlyOfWritesCanReplayAStrandedTenant(t *testing.T) {
-	StartBeforeUpgrade(t)
-	c := NewCluster(t)
-	name := c.StrandTenant()
-	c.BringBack(East)
-	list := func(kind string) []*pb.StrandedWrite {
-		return c.Must(East, &pb.Request{Body: &pb.Request_ListStranded{ListStranded: &pb.ListStrandedRequest{Kind: kind}}}).GetListStranded().Items
-	}
-	counts := func() [2]uint64 { s := c.Status(East); return [2]uint64{s.StrandedOpen, s.CreationsOpen} }
-	writes, creations := list(""), list(pb.KindCreation)
-	Equal(c, "the writes and the creations listed", [2]int{len(writes), len(creations)}, [2]int{3, 1})
-	Equal(c, "those counted", counts(), [2]uint64{3, 1})
-	Equal(c, "the alarm", c.HasAlarm(East, "1 stranded creations"), true)
+	InEachWay(t, func(t *testing.T) {
+		c := NewCluster(t)
+		name := c.StrandTenant()
+		c.BringBack(East)
+		list := func(kind string) []*pb.StrandedWrite {
+			return c.Must(East, &pb.Request{Body: &pb.Request_ListStranded{ListStranded: &pb.ListStrandedRequest{Kind: kind}}}).GetListStranded().Items
+		}
+		counts := func() [2]uint64 { s := c.Status(East); return [2]uint64{s.StrandedOpen, s.CreationsOpen} }
+		writes, creations := list(""), list(pb.KindCreation)
+		Equal(c, "the writes and the creations listed", [2]int{len(writes), len(creations)}, [2]int{3, 1})
+		Equal(c, "those counted", counts(), [2]uint64{3, 1})
+		Equal(c, "the alarm", c.HasAlarm(East, "1 stranded creations"), true)
 
-	refusal := c.Expect(pb.Code_CODE_TENANT_NOT_FOUND, East, Resolve(writes[0].Id, false)).GetError()
-	Equal(c, "the refusal names the creation", strings.Contains(refusal.Detail, creations[0].Id), true)
-	c.Must(West, CreationUnder("sign-up", name, East))
-	c.Converge()
-	for _, w := range writes {
-		c.Must(East, Resolve(w.Id, false))
-	}
-	c.Converge()
-	Equal(c, "those counted", counts(), [2]uint64{})
+		refusal := c.Expect(pb.Code_CODE_TENANT_NOT_FOUND, East, Resolve(writes[0].Id, false)).GetError()
+		Equal(c, "the refusal names the creation", strings.Contains(refusal.Detail, creations[0].Id), true)
+		c.Must(West, CreationUnder("sign-up", name, East))
+		c.Converge()
+		for _, w := range writes {
+			c.Must(East, Resolve(w.Id, false))
+		}
+		c.Converge()
+		Equal(c, "those counted", counts(), [2]uint64{})
+	})
 }
 
 func TestAReplayedCreationThatIsStrandedInTurnIsMadeOnce(t *testing.T) {
-	StartBeforeUpgrade(t)
-	c := NewCluster(t)
-	name := c.StrandTenant()
-	c.BringBack(East)
-	c.Cut()
-	Equal(c, "what was refused", c.ReplayAll(West), "")
-	c.Kill(West)
-	c.AwaitOwner("acme", East)
-	c.BringBack(West)
-	Equal(c, "what was refused", c.ReplayAll(West), "")
-	Equal(c, "the ledger", c.Outline(), "replayed, replayed, replayed, replayed, superseded, superseded, superseded, superseded")
-	Equal(c, "the tenant's writes", c.Tenant(East, name).Seq, 3)
+	InEachWay(t, func(t *testing.T) {
+		c := NewCluster(t)
+		name := c.StrandTenant()
+		c.BringBack(East)
+		c.Cut()
+		Equal(c, "what was refused", c.ReplayAll(West), "")
+		c.Kill(West)
+		c.AwaitOwner("acme", East)
+		c.BringBack(West)
+		Equal(c, "what was refused", c.ReplayAll(West), "")
+		Equal(c, "the ledger", c.Outline(), "replayed, replayed, replayed, replayed, superseded, superseded, superseded, superseded")
+		Equal(c, "the tenant's writes", c.Tenant(East, name).Seq, 3)
+	})
 }
 
 func TestAStrandedTenantsNameIsCreatedAgain(t *testing.T) {
-	StartBeforeUpgrade(t)
-	for _, when := range []string{"before the rejoin", "after the rejoin"} {
-		createAgain := func(t *testing.T, home pb.Region) (*Cluster, string) {
-			c := NewCluster(t)
-			name := c.StrandTenant()
-			around(c, when, func() {
-				c.Must(West, CreationUnder("sign-up", name, home))
-				c.Must(West, Put(name, "b", "", ""))
+	InEachWay(t, func(t *testing.T) {
+		for _, when := range []string{"before the rejoin", "after the rejoin"} {
+			createAgain := func(t *testing.T, home pb.Region) (*Cluster, string) {
+				c := NewCluster(t)
+				name := c.StrandTenant()
+				around(c, when, func() {
+					c.Must(West, CreationUnder("sign-up", name, home))
+					c.Must(West, Put(name, "b", "", ""))
+				})
+				return c, name
+			}
+			t.Run(when+", with the same home", func(t *testing.T) {
+				c, _ := createAgain(t, East)
+				Equal(c, "the ledger", c.Outline(), "superseded, open, open earlier, open written")
+				Equal(c, "what was refused", c.ReplayAll(East), "b")
 			})
-			return c, name
+			t.Run(when+", with another home", func(t *testing.T) {
+				c, name := createAgain(t, West)
+				Equal(c, "the ledger", c.Outline(), "open tenant, open earlier, open earlier, open earlier")
+				Equal(c, "what was refused", c.ReplayAll(East), "creation a a b")
+				c.Must(East, Force(c.Ledger(East)[0].Id))
+				Equal(c, "what was refused", c.ReplayAll(East), "b")
+				Equal(c, "the home", c.Tenant(West, name).Home, West)
+			})
+			t.Run(when+", by somebody else", func(t *testing.T) {
+				c, _ := createAgain(t, West)
+				c.Must(East, Resolve(c.Ledger(East)[0].Id, true))
+				Equal(c, "the ledger", c.Outline(), "discarded, open tenant, open tenant, open tenant")
+			})
 		}
-		t.Run(when+", with the same home", func(t *testing.T) {
-			c, _ := createAgain(t, East)
-			Equal(c, "the ledger", c.Outline(), "superseded, open, open earlier, open written")
-			Equal(c, "what was refused", c.ReplayAll(East), "b")
-		})
-		t.Run(when+", with another home", func(t *testing.T) {
-			c, name := createAgain(t, West)
-			Equal(c, "the ledger", c.Outline(), "open tenant, open earlier, open earlier, open earlier")
-			Equal(c, "what was refused", c.ReplayAll(East), "creation a a b")
-			c.Must(East, Force(c.Ledger(East)[0].Id))
-			Equal(c, "what was refused", c.ReplayAll(East), "b")
-			Equal(c, "the home", c.Tenant(West, name).Home, West)
-		})
-		t.Run(when+", by somebody else", func(t *testing.T) {
-			c, _ := createAgain(t, West)
-			c.Must(East, Resolve(c.Ledger(East)[0].Id, true))
-			Equal(c, "the ledger", c.Outline(), "discarded, open tenant, open tenant, open tenant")
-		})
-	}
+	})
 }
 
 func TestAnItemWithHugeDocumentsBlocksNothing(t *testing.T) {

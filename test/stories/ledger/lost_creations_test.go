@@ -73,92 +73,97 @@ func loseShopWithTwoQuotas(c *Cluster) []*memfs.FS {
 }
 
 func TestTheLaterOfTwoQuotasAwaitsALostCreationWhicheverDiskReturnsFirst(t *testing.T) {
-	StartBeforeUpgrade(t)
-	for name, order := range map[string][]int{"the older": {0, 1}, "the newer": {1, 0}} {
-		t.Run(name, func(t *testing.T) {
-			c := Stocked(t)
-			disks := loseShopWithTwoQuotas(c)
-			for _, i := range order {
-				c.HandOver(i, disks[i])
-			}
-			c.ReplayAll(West)
-			c.Converge()
-			c.WantQuota("shop", 2<<30)
-		})
-	}
+	InEachWay(t, func(t *testing.T) {
+		for name, order := range map[string][]int{"the older": {0, 1}, "the newer": {1, 0}} {
+			t.Run(name, func(t *testing.T) {
+				c := Stocked(t)
+				disks := loseShopWithTwoQuotas(c)
+				for _, i := range order {
+					c.HandOver(i, disks[i])
+				}
+				c.ReplayAll(West)
+				c.Converge()
+				c.WantQuota("shop", 2<<30)
+			})
+		}
+	})
 }
 
 func TestALaterDisksQuotaReachesACreationThatWasReplayed(t *testing.T) {
-	StartBeforeUpgrade(t)
-	c := Stocked(t)
-	disks := loseShopWithTwoQuotas(c)
-	c.HandOver(0, disks[0])
-	c.ReplayAll(West)
-	c.Converge()
-	c.WantQuota("shop", 1<<30)
-	c.HandOver(1, disks[1])
-	c.WantQuota("shop", 2<<30)
+	InEachWay(t, func(t *testing.T) {
+		c := Stocked(t)
+		disks := loseShopWithTwoQuotas(c)
+		c.HandOver(0, disks[0])
+		c.ReplayAll(West)
+		c.Converge()
+		c.WantQuota("shop", 1<<30)
+		c.HandOver(1, disks[1])
+		c.WantQuota("shop", 2<<30)
+	})
 }
 
 func TestAQuotaThatWasStrandedWithItsTenantsCreationIsSetWhenThatIsReplayed(t *testing.T) {
-	StartBeforeUpgrade(t)
-	c := OneShard(t)
-	c.Strand("acme", Creation("shop", East), SetQuota("shop", new(uint64(2<<30))), SetQuota("shop", new(uint64(1<<30))))
-	c.BringBack(East)
-	c.ReplayAll(West)
-	c.Converge()
-	c.WantQuota("shop", 1<<30)
+	InEachWay(t, func(t *testing.T) {
+		c := OneShard(t)
+		c.Strand("acme", Creation("shop", East), SetQuota("shop", new(uint64(2<<30))), SetQuota("shop", new(uint64(1<<30))))
+		c.BringBack(East)
+		c.ReplayAll(West)
+		c.Converge()
+		c.WantQuota("shop", 1<<30)
+	})
 }
 
 // East's disk has Alice's quota, stranded with her creation, and Bob's tenant. West returns on disks that have only his.
 func TestAStrandedQuotaOnAReturningDiskIsNotSetForAnotherTenantOfItsName(t *testing.T) {
-	StartBeforeUpgrade(t)
-	c := OneShard(t)
-	c.Cut()
-	c.Must(East, CreationUnder("alice", "shop", East))
-	c.Must(East, SetQuota("shop", new(uint64(1<<30))))
-	c.Kill(East)
-	c.AwaitOwner("acme", West)
-	c.Must(West, CreationUnder("bob", "shop", East))
-	c.Run(time.Second)
-	oldWest := c.Disks(West)
-	c.BringBack(East)
-	disks := c.Disks(East)
-	c.Kill(East)
-	c.RestartWith(West, oldWest)
-	c.RestartWith(East, nil)
-	c.Run(time.Minute)
-	c.Converge()
-	c.HandOver(0, disks[0])
-	c.WantQuota("shop", 0)
+	InEachWay(t, func(t *testing.T) {
+		c := OneShard(t)
+		c.Part()
+		c.Must(East, CreationUnder("alice", "shop", East))
+		c.Must(East, SetQuota("shop", new(uint64(1<<30))))
+		c.Kill(East)
+		c.TakeOverInWest("acme")
+		c.Must(West, CreationUnder("bob", "shop", East))
+		c.Run(time.Second)
+		oldWest := c.Disks(West)
+		c.BringBack(East)
+		disks := c.Disks(East)
+		c.Kill(East)
+		c.RestartWith(West, oldWest)
+		c.RestartWith(East, nil)
+		c.Run(time.Minute)
+		c.Converge()
+		c.HandOver(0, disks[0])
+		c.WantQuota("shop", 0)
+	})
 }
 
 // Alice's creation is in the entry that is lost. Her write after it is only a command, and Bob is given the name before that is filed.
 func TestACommandThatIsRescuedFromTheRaftLogIsKeptFromAnotherTenantOfItsName(t *testing.T) {
-	StartBeforeUpgrade(t)
-	c := OneShard(t)
-	c.Cut()
-	c.Must(East, Put("acme", "lost", Scrambled("lost"), ""))
-	c.Must(East, CreationUnder("alice", "shop", East))
-	c.Must(East, Put("shop", "bank", `"alice"`, ""))
-	c.SpoilLogs("lost", East)
-	c.Kill(East)
-	for _, n := range c.Nodes[East] {
-		names, _ := n.Disk.List(LogFolder)
-		for _, name := range names {
-			_ = n.Disk.Spoil(LogFolder+name, func(data []byte) { blankFirst(data, "shop") })
+	InEachWay(t, func(t *testing.T) {
+		c := OneShard(t)
+		c.Part()
+		c.Must(East, Put("acme", "lost", Scrambled("lost"), ""))
+		c.Must(East, CreationUnder("alice", "shop", East))
+		c.Must(East, Put("shop", "bank", `"alice"`, ""))
+		c.SpoilLogs("lost", East)
+		c.Kill(East)
+		for _, n := range c.Nodes[East] {
+			names, _ := n.Disk.List(LogFolder)
+			for _, name := range names {
+				_ = n.Disk.Spoil(LogFolder+name, func(data []byte) { blankFirst(data, "shop") })
+			}
 		}
-	}
-	disks := c.Disks(East)
-	c.Heal()
-	c.AwaitOwner("acme", West)
-	c.Must(West, CreationUnder("bob", "shop", East))
-	bob := c.TokenOf(West, "bob", "shop")
-	c.RestartWith(East, disks)
-	c.Converge()
-	c.Run(30 * time.Second)
-	Equal(c, "the conflict", c.KeptFromBob(bob).Conflict, pb.StrandedConflict_STRANDED_CONFLICT_TENANT)
-	c.Expect(pb.Code_CODE_PRECONDITION_FAILED, West, Force(c.KeptFromBob(bob).Id))
+		disks := c.Disks(East)
+		c.Heal()
+		c.TakeOverInWest("acme")
+		c.Must(West, CreationUnder("bob", "shop", East))
+		bob := c.TokenOf(West, "bob", "shop")
+		c.RestartWith(East, disks)
+		c.Converge()
+		c.Run(30 * time.Second)
+		Equal(c, "the conflict", c.KeptFromBob(bob).Conflict, pb.StrandedConflict_STRANDED_CONFLICT_TENANT)
+		c.Expect(pb.Code_CODE_PRECONDITION_FAILED, West, Force(c.KeptFromBob(bob).Id))
+	})
 }
 
 func blankFirst(data []byte, text string) {

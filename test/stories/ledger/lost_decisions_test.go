@@ -13,51 +13,54 @@ import (
 )
 
 func TestALostQuotaDoesNotReplaceALaterOne(t *testing.T) {
-	StartBeforeUpgrade(t)
-	c := Stocked(t)
-	disks := c.LoseInACut(func() {
-		c.Must(East, SetQuota("acme", new(uint64(3<<30))))
-		c.Must(East, SetQuota("acme", new(uint64(1<<30))))
+	InEachWay(t, func(t *testing.T) {
+		c := Stocked(t)
+		disks := c.LoseInACut(func() {
+			c.Must(East, SetQuota("acme", new(uint64(3<<30))))
+			c.Must(East, SetQuota("acme", new(uint64(1<<30))))
+		})
+		c.Must(West, SetQuota("acme", new(uint64(2<<30))))
+		c.HandOver(0, disks[0])
+		c.WantQuota("acme", 2<<30)
 	})
-	c.Must(West, SetQuota("acme", new(uint64(2<<30))))
-	c.HandOver(0, disks[0])
-	c.WantQuota("acme", 2<<30)
 }
 
 // Once the operator has removed the quota, the tenant looks as it did before the lost entry.
 func TestALostQuotaIsSetOnlyOnce(t *testing.T) {
-	StartBeforeUpgrade(t)
-	c := Stocked(t)
-	disks := c.LoseInACut(func() { c.Must(East, SetQuota("acme", new(uint64(1<<30)))) })
-	c.HandOver(0, disks[0])
-	c.WantQuota("acme", 1<<30)
-	c.Must(West, SetQuota("acme", nil))
-	c.HandOver(1, disks[1])
-	c.WantQuota("acme", 0)
+	InEachWay(t, func(t *testing.T) {
+		c := Stocked(t)
+		disks := c.LoseInACut(func() { c.Must(East, SetQuota("acme", new(uint64(1<<30)))) })
+		c.HandOver(0, disks[0])
+		c.WantQuota("acme", 1<<30)
+		c.Must(West, SetQuota("acme", nil))
+		c.HandOver(1, disks[1])
+		c.WantQuota("acme", 0)
+	})
 }
 
 func TestTheLastOfTwoLostQuotasStandsWhicheverDiskReturnsFirst(t *testing.T) {
-	StartBeforeUpgrade(t)
-	for name, order := range map[string][]int{"the older": {0, 1}, "the newer": {1, 0}} {
-		t.Run(name, func(t *testing.T) {
-			c := Stocked(t)
-			c.Must(East, SetQuota("acme", new(uint64(3<<30))))
-			c.Converge()
-			var older *memfs.FS
-			disks := c.LoseInACut(func() {
-				c.Must(East, SetQuota("acme", new(uint64(1<<30))))
-				c.Run(time.Second)
-				older = c.Disks(East)[0]
-				c.Must(East, SetQuota("acme", new(uint64(2<<30))))
-				c.Run(time.Second)
+	InEachWay(t, func(t *testing.T) {
+		for name, order := range map[string][]int{"the older": {0, 1}, "the newer": {1, 0}} {
+			t.Run(name, func(t *testing.T) {
+				c := Stocked(t)
+				c.Must(East, SetQuota("acme", new(uint64(3<<30))))
+				c.Converge()
+				var older *memfs.FS
+				disks := c.LoseInACut(func() {
+					c.Must(East, SetQuota("acme", new(uint64(1<<30))))
+					c.Run(time.Second)
+					older = c.Disks(East)[0]
+					c.Must(East, SetQuota("acme", new(uint64(2<<30))))
+					c.Run(time.Second)
+				})
+				disks[0] = older
+				for _, i := range order {
+					c.HandOver(i, disks[i])
+				}
+				c.WantQuota("acme", 2<<30)
 			})
-			disks[0] = older
-			for _, i := range order {
-				c.HandOver(i, disks[i])
-			}
-			c.WantQuota("acme", 2<<30)
-		})
-	}
+		}
+	})
 }
 
 func TestAQuotaAndAMoveThatBothRegionsHaveLostAreMadeAgain(t *testing.T) {
@@ -73,16 +76,17 @@ func TestAQuotaAndAMoveThatBothRegionsHaveLostAreMadeAgain(t *testing.T) {
 }
 
 func TestALostCreationIsReplayedWithItsQuota(t *testing.T) {
-	StartBeforeUpgrade(t)
-	c := Stocked(t)
-	disks := c.LoseInACut(func() {
-		c.Must(East, Creation("shop", East))
-		c.Must(East, SetQuota("shop", new(uint64(1<<30))))
+	InEachWay(t, func(t *testing.T) {
+		c := Stocked(t)
+		disks := c.LoseInACut(func() {
+			c.Must(East, Creation("shop", East))
+			c.Must(East, SetQuota("shop", new(uint64(1<<30))))
+		})
+		c.HandOver(0, disks[0])
+		c.ReplayAll(West)
+		c.Converge()
+		c.WantQuota("shop", 1<<30)
 	})
-	c.HandOver(0, disks[0])
-	c.ReplayAll(West)
-	c.Converge()
-	c.WantQuota("shop", 1<<30)
 }
 
 func TestADiscardThatBothRegionsHaveLostIsMadeAgain(t *testing.T) {

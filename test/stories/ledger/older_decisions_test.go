@@ -115,27 +115,29 @@ func TestALostQuotaDoesNotReplaceALaterOneOfItsTerm(t *testing.T) {
 
 // No log has the entry that the first quota is named for.
 func TestALostQuotaReplacesOneThatWasSetAgainBeforeIt(t *testing.T) {
-	StartBeforeUpgrade(t)
-	c := Stocked(t)
-	c.HandOver(0, loseQuota(c, 1<<30)[0])
-	c.WantQuota("acme", 1<<30)
-	disks := c.LoseInBothRegions(func() { c.Must(East, SetQuota("acme", new(uint64(2<<30)))) })
-	c.HandOver(0, disks[0])
-	c.WantQuota("acme", 2<<30)
+	InEachWay(t, func(t *testing.T) {
+		c := Stocked(t)
+		c.HandOver(0, loseQuota(c, 1<<30)[0])
+		c.WantQuota("acme", 1<<30)
+		disks := c.LoseInBothRegions(func() { c.Must(East, SetQuota("acme", new(uint64(2<<30)))) })
+		c.HandOver(0, disks[0])
+		c.WantQuota("acme", 2<<30)
+	})
 }
 
 func TestTheQuotaOfTheLaterOfTwoLossesStandsWhicheverDiskReturnsFirst(t *testing.T) {
-	StartBeforeUpgrade(t)
-	for name, order := range map[string][]int{"the older": {0, 1}, "the newer": {1, 0}} {
-		t.Run(name, func(t *testing.T) {
-			c := Stocked(t)
-			disks := []*memfs.FS{loseQuota(c, 1<<30)[0], loseQuota(c, 2<<30)[1]}
-			for _, i := range order {
-				c.HandOver(i, disks[i])
-			}
-			c.WantQuota("acme", 2<<30)
-		})
-	}
+	InEachWay(t, func(t *testing.T) {
+		for name, order := range map[string][]int{"the older": {0, 1}, "the newer": {1, 0}} {
+			t.Run(name, func(t *testing.T) {
+				c := Stocked(t)
+				disks := []*memfs.FS{loseQuota(c, 1<<30)[0], loseQuota(c, 2<<30)[1]}
+				for _, i := range order {
+					c.HandOver(i, disks[i])
+				}
+				c.WantQuota("acme", 2<<30)
+			})
+		}
+	})
 }
 
 func TestALostCreationIsReplayedWithItsLatestHome(t *testing.T) {
@@ -155,29 +157,32 @@ func TestALostCreationIsReplayedWithItsLatestHome(t *testing.T) {
 
 // The first disk to return stopped between the creation and the quota.
 func TestTheQuotaOfALostCreationIsSetThoughAnOlderDiskReturnedFirst(t *testing.T) {
-	StartBeforeUpgrade(t)
-	c := Stocked(t)
-	var older *memfs.FS
-	disks := c.LoseInACut(func() {
-		c.Must(East, Creation("shop", East))
-		c.Run(time.Second)
-		older = c.Disks(East)[0]
-		c.Must(East, SetQuota("shop", new(uint64(1<<30))))
-		c.Run(time.Second)
+	InEachWay(t, func(t *testing.T) {
+		c := Stocked(t)
+		var older *memfs.FS
+		disks := c.LoseInACut(func() {
+			c.Must(East, Creation("shop", East))
+			c.Run(time.Second)
+			older = c.Disks(East)[0]
+			c.Must(East, SetQuota("shop", new(uint64(1<<30))))
+			c.Run(time.Second)
+		})
+		c.HandOver(0, older)
+		c.HandOver(1, disks[1])
+		c.ReplayAll(West)
+		c.Converge()
+		c.WantQuota("shop", 1<<30)
 	})
-	c.HandOver(0, older)
-	c.HandOver(1, disks[1])
-	c.ReplayAll(West)
-	c.Converge()
-	c.WantQuota("shop", 1<<30)
 }
 
 // loseToOldDisks has East decide in a cut, and go back to disks that have all that West has. It returns the newer ones.
 func loseToOldDisks(c *Cluster, decide func()) []*memfs.FS {
-	c.Cut()
+	c.Part()
 	old := c.Disks(East)
 	decide()
 	disks := c.Disks(East)
+	c.Kill(East)
+	c.ForgetInWest()
 	c.RestartWith(East, old)
 	c.Heal()
 	c.Converge()
@@ -186,84 +191,89 @@ func loseToOldDisks(c *Cluster, decide func()) []*memfs.FS {
 
 // Three disks that return together are a shard, whose entries are stranded. By then no watch remembers the later decision.
 func TestLostSettingsDoNotReplaceLaterOnesThoughAllTheirDisksReturnTogether(t *testing.T) {
-	StartBeforeUpgrade(t)
-	for name, lose := range map[string]func(*Cluster, func()) []*memfs.FS{
-		"in a cut": (*Cluster).LoseInACut, "in both regions": (*Cluster).LoseInBothRegions, "with no takeover": loseToOldDisks,
-	} {
-		for _, later := range []string{"no quota is set", "another is set", "it is lifted"} {
-			t.Run(name+"/"+later, func(t *testing.T) {
-				c := Stocked(t)
-				disks := lose(c, func() {
-					c.Must(East, SetQuota("acme", new(uint64(4<<30))))
-					c.Must(East, SetQuota("acme", new(uint64(2<<30))))
+	InEachWay(t, func(t *testing.T) {
+		for name, lose := range map[string]func(*Cluster, func()) []*memfs.FS{
+			"in a cut": (*Cluster).LoseInACut, "in both regions": (*Cluster).LoseInBothRegions, "with no takeover": loseToOldDisks,
+		} {
+			for _, later := range []string{"no quota is set", "another is set", "it is lifted"} {
+				t.Run(name+"/"+later, func(t *testing.T) {
+					c := Stocked(t)
+					disks := lose(c, func() {
+						c.Must(East, SetQuota("acme", new(uint64(4<<30))))
+						c.Must(East, SetQuota("acme", new(uint64(2<<30))))
+					})
+					want := uint64(2 << 30)
+					switch c.Checkpoint(); later {
+					case "another is set":
+						want = 3 << 30
+						c.Must(West, SetQuota("acme", &want))
+					case "it is lifted":
+						want = 0
+						c.Must(West, SetQuota("acme", nil))
+					}
+					c.Converge()
+					c.RestartWith(East, disks)
+					c.Run(time.Minute)
+					c.Converge()
+					c.WantQuota("acme", want)
 				})
-				want := uint64(2 << 30)
-				switch c.Checkpoint(); later {
-				case "another is set":
-					want = 3 << 30
-					c.Must(West, SetQuota("acme", &want))
-				case "it is lifted":
-					want = 0
-					c.Must(West, SetQuota("acme", nil))
-				}
-				c.Converge()
-				c.RestartWith(East, disks)
-				c.Run(time.Minute)
-				c.Converge()
-				c.WantQuota("acme", want)
-			})
+			}
 		}
-	}
+	})
 }
 
 // East's quota never reached West, which took over and set another. West then lost both with its disks.
 func TestALostQuotaReplacesOneThatItsTakeoverHadCutOff(t *testing.T) {
-	StartBeforeUpgrade(t)
-	for name, story := range map[string]struct{ eastRestarts, setSince, twoSites bool }{
-		"East restarts": {true, false, false}, "East restarts, and it is set since": {true, true, false},
-		"East stays up": {false, false, false}, "East stays up, and it is set since": {false, true, false},
-		"the takeover is forgotten": {true, false, true}, "the takeover is forgotten, and it is set since": {true, true, true},
-	} {
-		t.Run(name, func(t *testing.T) {
-			var c *Cluster
-			if story.twoSites {
-				c = NewCluster(t, WithOneLog, TwoSites)
-				c.Attend()
-				c.Create("acme", East)
-			} else {
-				c = Stocked(t)
+	InEachWay(t, func(t *testing.T) {
+		for name, story := range map[string]struct{ eastRestarts, setSince, twoSites bool }{
+			"East restarts": {true, false, false}, "East restarts, and it is set since": {true, true, false},
+			"East stays up": {false, false, false}, "East stays up, and it is set since": {false, true, false},
+			"the takeover is forgotten": {true, false, true}, "the takeover is forgotten, and it is set since": {true, true, true},
+		} {
+			if WayOf(t) == ByARival && !story.eastRestarts {
+				continue // West's word would be false, and promises.md says that the loss of its disks then lets epochs fall.
 			}
-			old := c.Disks(West)
-			c.Cut()
-			c.Must(East, SetQuota("acme", new(uint64(1<<30))))
-			if c.Isolate(East); story.eastRestarts {
-				c.Kill(East)
-			}
-			if story.twoSites {
-				c.Run(5 * time.Second)
-				c.Must(West, ConfirmDown(East))
-			}
-			c.AwaitOwner("acme", West)
-			want := uint64(2 << 30)
-			c.Must(West, SetQuota("acme", new(want)))
-			later := c.Disks(West)
-			c.RestartWith(West, old)
-			if c.Heal(); story.eastRestarts {
-				c.StartRegion(East)
-			}
-			c.Converge()
-			c.WantQuota("acme", 1<<30)
-			if story.setSince {
-				want = 3 << 30
-				c.Must(East, SetQuota("acme", new(want)))
-			}
-			n := c.Nodes[West][0]
-			n.Kill()
-			clear(n.Watermark[:])
-			c.StartNode(West, n, later[0])
-			c.Run(30 * time.Second)
-			c.Converge()
-			c.WantQuota("acme", want)
-		})
-	}
+			t.Run(name, func(t *testing.T) {
+				var c *Cluster
+				if story.twoSites {
+					c = NewCluster(t, WithOneLog, TwoSites)
+					c.Attend()
+					c.Create("acme", East)
+				} else {
+					c = Stocked(t)
+				}
+				old := c.Disks(West)
+				c.Part()
+				c.Must(East, SetQuota("acme", new(uint64(1<<30))))
+				if c.Isolate(East); story.eastRestarts {
+					c.Kill(East)
+				}
+				if story.twoSites && WayOf(t) == ByACutBeforeTheUpgrade {
+					c.Run(5 * time.Second)
+					c.Must(West, ConfirmDown(East))
+				}
+				c.TakeOverInWest("acme")
+				want := uint64(2 << 30)
+				c.Must(West, SetQuota("acme", new(want)))
+				later := c.Disks(West)
+				c.RestartWith(West, old)
+				if c.Heal(); story.eastRestarts {
+					c.StartRegion(East)
+				}
+				c.Converge()
+				c.WantQuota("acme", 1<<30)
+				if story.setSince {
+					want = 3 << 30
+					c.Must(East, SetQuota("acme", new(want)))
+				}
+				n := c.Nodes[West][0]
+				n.Kill()
+				clear(n.Watermark[:])
+				c.StartNode(West, n, later[0])
+				c.Run(30 * time.Second)
+				c.Converge()
+				c.WantQuota("acme", want)
+			})
+		}
+	})
 }

@@ -106,25 +106,26 @@ func TestAStrandedRetryOfAResolvedWriteIsNotMade(t *testing.T) {
 }
 
 func TestATenantsTokenNeitherResolvesNorCountsTheWritesOfItsNamesake(t *testing.T) {
-	StartBeforeUpgrade(t)
-	c := NewCluster(t)
-	name := c.StrandTenant()
-	c.Insist(West, Creation(name, West), "")
-	c.BringBack(East)
-	asNewTenant := c.TokenOf(West, "holder", name)
-	creation, write := c.Ledger(West)[0], c.Ledger(West)[1]
-	resolving := func(item *pb.StrandedWrite) *pb.Request {
-		commit := mergedOrder("", item.Id)
-		commit.GetCommit().Tenant = name
-		return commit
-	}
-	refusal := c.Expect(pb.Code_CODE_PRECONDITION_FAILED, West, asNewTenant(resolving(write)))
-	Equal(c, "the refusal tells of the namesake", strings.Contains(refusal.String(), "another tenant"), false)
-	ask := &pb.Request_SummarizeStranded{SummarizeStranded: &pb.SummarizeStrandedRequest{Tenant: pb.NilIfEmpty(name)}}
-	c.Expect(pb.Code_CODE_FORBIDDEN, West, asNewTenant(&pb.Request{Body: ask}))
-	c.Expect(pb.Code_CODE_PRECONDITION_FAILED, West, resolving(creation))
-	c.Must(West, Force(creation.Id))
-	c.Must(West, resolving(write))
+	InEachWay(t, func(t *testing.T) {
+		c := NewCluster(t)
+		name := c.StrandTenant()
+		c.Insist(West, Creation(name, West), "")
+		c.BringBack(East)
+		asNewTenant := c.TokenOf(West, "holder", name)
+		creation, write := c.Ledger(West)[0], c.Ledger(West)[1]
+		resolving := func(item *pb.StrandedWrite) *pb.Request {
+			commit := mergedOrder("", item.Id)
+			commit.GetCommit().Tenant = name
+			return commit
+		}
+		refusal := c.Expect(pb.Code_CODE_PRECONDITION_FAILED, West, asNewTenant(resolving(write)))
+		Equal(c, "the refusal tells of the namesake", strings.Contains(refusal.String(), "another tenant"), false)
+		ask := &pb.Request_SummarizeStranded{SummarizeStranded: &pb.SummarizeStrandedRequest{Tenant: pb.NilIfEmpty(name)}}
+		c.Expect(pb.Code_CODE_FORBIDDEN, West, asNewTenant(&pb.Request{Body: ask}))
+		c.Expect(pb.Code_CODE_PRECONDITION_FAILED, West, resolving(creation))
+		c.Must(West, Force(creation.Id))
+		c.Must(West, resolving(write))
+	})
 }
 
 func TestAResolvedWriteIsNotResolvedAgain(t *testing.T) {

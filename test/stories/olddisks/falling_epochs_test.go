@@ -198,30 +198,32 @@ func TestALogsReaderMissesNoWriteInSilenceAfterDisksAreLost(t *testing.T) {
 // An import creates a tenant above its old epoch, and the creation is stranded. An application then repeats the creation.
 // The ledger takes that for the same tenant, and closes the item.
 func TestARepeatOfAStrandedCreationPassesTheEpochThatItUsed(t *testing.T) {
-	StartBeforeUpgrade(t)
-	c := NewCluster(t)
-	c.Cut()
-	tenant := "a"
-	for ; ; tenant += "a" {
-		imported := Creation(tenant, East)
-		imported.GetCreateTenant().AfterEpoch = 1_000_001
-		if c.Do(East, imported).GetError() == nil {
-			break
+	InEachWay(t, func(t *testing.T) {
+		c := NewCluster(t)
+		c.Part()
+		tenant := "a"
+		for ; ; tenant += "a" {
+			imported := Creation(tenant, East)
+			imported.GetCreateTenant().AfterEpoch = 1_000_001
+			if c.Do(East, imported).GetError() == nil {
+				break
+			}
 		}
-	}
-	before := c.EpochOfAWrite(East, tenant)
-	c.Crash(East)
-	c.Run(10 * time.Second)
-	c.Heal()
-	c.StartRegion(East)
-	c.Converge()
+		before := c.EpochOfAWrite(East, tenant)
+		c.Crash(East)
+		c.DeposeEast()
+		c.Run(10 * time.Second)
+		c.Heal()
+		c.StartRegion(East)
+		c.Converge()
 
-	c.Create(tenant, East)
-	c.ReplayAll(West)
-	c.Converge()
-	if epoch := c.EpochOfAWrite(East, tenant); epoch < before {
-		t.Fatalf("the tenant was written under epoch %d, and is now at %d, with the ledger at %s", before, epoch, c.Outline())
-	}
+		c.Create(tenant, East)
+		c.ReplayAll(West)
+		c.Converge()
+		if epoch := c.EpochOfAWrite(East, tenant); epoch < before {
+			t.Fatalf("the tenant was written under epoch %d, and is now at %d, with the ledger at %s", before, epoch, c.Outline())
+		}
+	})
 }
 
 // The directory stays up here, and only the three machines of one shard come back on old disks.

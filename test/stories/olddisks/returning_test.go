@@ -193,18 +193,13 @@ func TestADeleteThatBothRegionsHaveLostReachesTheLedger(t *testing.T) {
 
 // A takeover sets a stranded quota again.
 func TestAQuotaOnAReturningDiskIsSetAgain(t *testing.T) {
-	StartBeforeUpgrade(t)
-	c := Stocked(t)
-	c.Cut()
-	c.Must(East, SetQuota("acme", new(uint64(1<<30))))
-	disks := c.Disks(East)
-	c.RestartWith(East, nil)
-	c.Heal()
-	c.AwaitOwner("acme", West)
-	c.Converge()
-	c.PutBack(c.Nodes[East][0], disks[0])
-	c.Run(time.Minute)
-	Equal(c, "the quota", c.Tenant(West, "acme").GetMaxBytes(), 1<<30)
+	InEachWay(t, func(t *testing.T) {
+		c := Stocked(t)
+		disks := c.LoseInACut(func() { c.Must(East, SetQuota("acme", new(uint64(1<<30)))) })
+		c.PutBack(c.Nodes[East][0], disks[0])
+		c.Run(time.Minute)
+		Equal(c, "the quota", c.Tenant(West, "acme").GetMaxBytes(), 1<<30)
+	})
 }
 
 // The others elect a leader and write, which shows that the old leader's last entry was never committed. Only then do they list a possible loss.

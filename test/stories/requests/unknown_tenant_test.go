@@ -33,29 +33,30 @@ func writesToShop(c *Cluster) []*pb.StrandedWrite {
 
 // Bob's tenant is undone, and leaves its row in the files. Alice's import takes the name, and her row is destroyed.
 func TestAWriteOfAnImportIsNotGivenToTheOnlyTenantThatTheFilesKnow(t *testing.T) {
-	StartBeforeUpgrade(t)
-	c := Stocked(t)
-	c.Cut()
-	c.Must(East, CreationUnder("bob", "shop", East))
-	c.Checkpoint()
-	c.Kill(East)
-	c.AwaitOwner("acme", West)
-	c.BringBack(East)
-	var alices *pb.Tenant
-	disks := c.LoseInBothRegions(func() {
-		imported := CreationUnder("alice", "shop", East)
-		imported.GetCreateTenant().AfterEpoch = 50 * EpochsPerBump
-		alices = c.Must(East, imported).GetCreateTenant().Tenant
-		c.Must(East, Put("shop", "bank", `"alice"`, ""))
+	InWays(t, []Way{ByACutBeforeTheUpgrade, ByARival}, func(t *testing.T) {
+		c := Stocked(t)
+		c.Part()
+		c.Must(East, CreationUnder("bob", "shop", East))
+		c.Checkpoint()
+		c.Kill(East)
+		c.TakeOverInWest("acme")
+		c.BringBack(East)
+		var alices *pb.Tenant
+		disks := c.LoseInBothRegions(func() {
+			imported := CreationUnder("alice", "shop", East)
+			imported.GetCreateTenant().AfterEpoch = 50 * EpochsPerBump
+			alices = c.Must(East, imported).GetCreateTenant().Tenant
+			c.Must(East, Put("shop", "bank", `"alice"`, ""))
+		})
+		c.Must(West, CreationUnder("bob", "shop", East))
+		bob := c.TokenOf(West, "bob", "shop")
+		blankRows(c, disks[0], alices)
+		c.ReturnWithNoIndex(0, disks[0])
+		for _, item := range writesToShop(c) {
+			c.Expect(pb.Code_CODE_NOT_FOUND, West, bob(Force(item.Id)))
+			c.Expect(pb.Code_CODE_PRECONDITION_FAILED, West, Force(item.Id))
+		}
 	})
-	c.Must(West, CreationUnder("bob", "shop", East))
-	bob := c.TokenOf(West, "bob", "shop")
-	blankRows(c, disks[0], alices)
-	c.ReturnWithNoIndex(0, disks[0])
-	for _, item := range writesToShop(c) {
-		c.Expect(pb.Code_CODE_NOT_FOUND, West, bob(Force(item.Id)))
-		c.Expect(pb.Code_CODE_PRECONDITION_FAILED, West, Force(item.Id))
-	}
 }
 
 // loseShopAndItsRow has both regions lose a write to the shop. It returns a disk that has the record, and cannot say whose it is.
@@ -92,29 +93,30 @@ func TestAWriteOfAnUnknownTenantCanBeForcedIntoTheOneThatHadTheNameThen(t *testi
 
 // East undoes Alice's tenant a moment before Bob's arrives, and meanwhile knows none of that name.
 func TestARegionThatRejoinsDoesNotDenyANewerTenantThatItHasShown(t *testing.T) {
-	StartBeforeUpgrade(t)
-	c := NewCluster(t, WithOneLog)
-	c.Create("acme", East)
-	c.Cut()
-	c.Must(East, CreationUnder("alice", "shop", East))
-	c.Isolate(East)
-	c.AwaitOwner("acme", West)
-	c.Must(West, CreationUnder("bob", "shop", West))
-	bob := c.TokenOf(West, "bob", "shop")
-	c.DropFrom(West, func(topic machine.Topic, _ []byte) bool {
-		return topic == machine.TopicMirror || topic == machine.TopicMirrorBeat
-	})
-	c.Run(3 * time.Second)
-	c.Heal()
-	shown := false
-	for range 600 {
-		request, shownBefore := bob(&pb.Request{Body: &pb.Request_GetTenant{GetTenant: &pb.GetTenantRequest{Tenant: "shop"}}}), shown
-		c.Next(East).Core.Submit("test", []*pb.Request{request}, func(r *pb.Response) {
-			if shown = shown || r.GetTenant() != nil; shownBefore && r.GetTenant() == nil {
-				t.Errorf("East had shown the tenant, and answered %v", r)
-			}
+	InEachWay(t, func(t *testing.T) {
+		c := NewCluster(t, WithOneLog)
+		c.Create("acme", East)
+		c.Part()
+		c.Must(East, CreationUnder("alice", "shop", East))
+		c.Isolate(East)
+		c.TakeOverInWest("acme")
+		c.Must(West, CreationUnder("bob", "shop", West))
+		bob := c.TokenOf(West, "bob", "shop")
+		c.DropFrom(West, func(topic machine.Topic, _ []byte) bool {
+			return topic == machine.TopicMirror || topic == machine.TopicMirrorBeat
 		})
-		c.Run(5 * time.Millisecond)
-	}
-	Equal(c, "that East has shown the tenant", shown, true)
+		c.Run(3 * time.Second)
+		c.Heal()
+		shown := false
+		for range 600 {
+			request, shownBefore := bob(&pb.Request{Body: &pb.Request_GetTenant{GetTenant: &pb.GetTenantRequest{Tenant: "shop"}}}), shown
+			c.Next(East).Core.Submit("test", []*pb.Request{request}, func(r *pb.Response) {
+				if shown = shown || r.GetTenant() != nil; shownBefore && r.GetTenant() == nil {
+					t.Errorf("East had shown the tenant, and answered %v", r)
+				}
+			})
+			c.Run(5 * time.Millisecond)
+		}
+		Equal(c, "that East has shown the tenant", shown, true)
+	})
 }

@@ -37,34 +37,41 @@ func TestALaterRivalPassesATakeoverFromRecordsThatLackEarlierTakeovers(t *testin
 
 // West creates a name above a stranded import, and forgets that. The epoch bump must count on top of the import.
 func TestCreatingAboveAnImportAgainDoesNotSwallowAnEpochBump(t *testing.T) {
-	StartBeforeUpgrade(t)
-	c := NewCluster(t, ManualFailover)
-	c.Cut()
-	tenant := "a"
-	for ; ; tenant += "a" {
-		imported := Creation(tenant, East)
-		imported.GetCreateTenant().AfterEpoch = 5 * EpochsPerBump
-		if c.Do(East, imported).GetError() == nil {
-			break
+	InEachWay(t, func(t *testing.T) {
+		c := NewCluster(t, ManualFailover)
+		c.Part()
+		tenant := "a"
+		for ; ; tenant += "a" {
+			imported := Creation(tenant, East)
+			imported.GetCreateTenant().AfterEpoch = 5 * EpochsPerBump
+			if c.Do(East, imported).GetError() == nil {
+				break
+			}
 		}
-	}
-	c.EpochOfAWrite(East, tenant)
-	c.Crash(East)
-	c.Must(West, ConfirmDown(East))
-	c.Run(10 * time.Second)
-	c.StartRegion(East)
-	c.Reunite()
+		c.EpochOfAWrite(East, tenant)
+		c.Crash(East)
+		c.OrderTakeoverInWest()
+		c.Run(10 * time.Second)
+		c.StartRegion(East)
+		c.Reunite()
 
-	c.Cut()
-	old := c.Disks(West)
-	c.Must(West, Creation(tenant, West))
-	first := c.EpochOfAWrite(West, tenant)
-	c.RestartWith(West, old)
-	c.Reunite()
-	c.Create(tenant, West)
-	if second := c.EpochOfAWrite(West, tenant); second <= first {
-		t.Fatalf("the tenant was written under epoch %d, and without that write under %d", first, second)
-	}
+		if WayOf(t) == ByACutBeforeTheUpgrade {
+			c.Cut()
+		}
+		oldEast, oldWest := c.Disks(East), c.Disks(West)
+		c.Must(West, Creation(tenant, West))
+		first := c.EpochOfAWrite(West, tenant)
+		c.RestartWith(West, oldWest)
+		if WayOf(t) != ByACutBeforeTheUpgrade { // The creation has crossed the link.
+			c.RestartWith(East, oldEast)
+			c.Attend()
+		}
+		c.Reunite()
+		c.Create(tenant, West)
+		if second := c.EpochOfAWrite(West, tenant); second <= first {
+			t.Fatalf("the tenant was written under epoch %d, and without that write under %d", first, second)
+		}
+	})
 }
 
 // Both directories go back to before three epoch bumps. The shards have them, so the next must be the fourth.

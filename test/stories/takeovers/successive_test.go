@@ -119,23 +119,24 @@ func TestADiscardClosesEveryItemOfItsWrite(t *testing.T) {
 }
 
 func TestADiscardedCreationIsNotMadeByItsStrandedReplay(t *testing.T) {
-	StartBeforeUpgrade(t)
-	for _, filed := range []bool{false, true} {
-		t.Run(fmt.Sprint("filed: ", filed), func(t *testing.T) {
-			c := NewCluster(t)
-			name := c.StrandTenant()
-			c.BringBack(East)
-			first := c.Ledger(West)[0].Id
-			c.StrandInWest(Resolve(first, false))
-			if filed {
-				c.BringBack(West)
-			}
-			discardInEast(c, first, !filed)
-			c.Converge()
-			Equal(c, "what was refused", c.ReplayAll(West), "a a b")
-			Equal(c, "that the tenant exists", c.Tenant(East, name) != nil, false)
-		})
-	}
+	InEachWay(t, func(t *testing.T) {
+		for _, filed := range []bool{false, true} {
+			t.Run(fmt.Sprint("filed: ", filed), func(t *testing.T) {
+				c := NewCluster(t)
+				name := c.StrandTenant()
+				c.BringBack(East)
+				first := c.Ledger(West)[0].Id
+				c.StrandInWest(Resolve(first, false))
+				if filed {
+					c.BringBack(West)
+				}
+				discardInEast(c, first, !filed)
+				c.Converge()
+				Equal(c, "what was refused", c.ReplayAll(West), "a a b")
+				Equal(c, "that the tenant exists", c.Tenant(East, name) != nil, false)
+			})
+		}
+	})
 }
 
 // A client was told that its retry was saved, and no operator has seen that yet.

@@ -270,22 +270,22 @@ func TestTheLaterRivalCreatesATenantAboveTheEarliersOfThatName(t *testing.T) {
 
 // West's tenant goes through a takeover that leaves out terms, and is undone with it.
 func TestAReplayedCreationPassesTheTermsThatALoserLeftOut(t *testing.T) {
-	StartBeforeUpgrade(t)
-	c := TwoSitesWithATenantEach(t)
-	c.Cut()
-	c.CreateAndWrite(West, "cogs")
-	c.Freeze(East)
-	c.TakeOverAfterAStall(West)
-	undone := c.EpochOfAWrite(West, "cogs")
-	c.Freeze(West)
-	c.Thaw(East)
-	c.TakeOverAfterAStall(East)
-	c.Thaw(West)
-	c.Reunite()
-	ledger := c.Ledger(East)
-	creation := slices.IndexFunc(ledger, func(item *pb.StrandedWrite) bool { return item.Tenant == "cogs" })
-	c.Must(East, Resolve(ledger[creation].Id, false))
-	Equal(c, "that the epoch has risen", c.EpochOfAWrite(East, "cogs") > undone, true)
+	InWays(t, []Way{ByACutBeforeTheUpgrade, ByAFailingLink}, func(t *testing.T) {
+		c := TwoSitesWithATenantEach(t)
+		c.CutOff(West, Creation("cogs", West))
+		c.Freeze(East)
+		c.TakeOverAfterAStall(West)
+		undone := c.EpochOfAWrite(West, "cogs")
+		c.Freeze(West)
+		c.Thaw(East)
+		c.TakeOverAfterAStall(East)
+		c.Thaw(West)
+		c.Reunite()
+		ledger := c.Ledger(East)
+		creation := slices.IndexFunc(ledger, func(item *pb.StrandedWrite) bool { return item.Tenant == "cogs" })
+		c.Must(East, Resolve(ledger[creation].Id, false))
+		Equal(c, "that the epoch has risen", c.EpochOfAWrite(East, "cogs") > undone, true)
+	})
 }
 
 // Only the dates tell which took over first, so an epoch may fall if one is wrong. Each must say so, and no write may go missing.
