@@ -7,6 +7,7 @@ package harness
 
 import (
 	"cmp"
+	"flag"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -20,6 +21,8 @@ import (
 	"tidewell.dev/homeport/internal/clusterfile"
 	"tidewell.dev/homeport/internal/local"
 )
+
+var shards = flag.Int("harness.shards", 8, "how many shards a cluster has, unless its test says")
 
 // Cluster is a cluster that ends with its test.
 type Cluster struct {
@@ -40,7 +43,7 @@ func Start(t testing.TB, o local.Options) *Cluster {
 	}
 	own := coresOf(t, weightOf(o))
 	o.BasePort, o.Dir, o.Tethered = Ports(t), Dir(t), true
-	o.Shards, o.Memory = cmp.Or(o.Shards, 8), cmp.Or(o.Memory, "512MiB")
+	o.Shards, o.Memory = cmp.Or(o.Shards, *shards), cmp.Or(o.Memory, "512MiB")
 	var cluster *local.Cluster
 	err := own.Run(func() (err error) {
 		cluster, err = local.Up(t.Context(), o)
