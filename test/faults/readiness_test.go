@@ -3,7 +3,9 @@ package faults
 import (
 	"errors"
 	"testing"
+	"time"
 
+	"tidewell.dev/homeport/internal/limits"
 	"tidewell.dev/homeport/internal/local"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
@@ -24,12 +26,15 @@ func TestARollingRestart(t *testing.T) {
 	const apart = "east-2"
 	heal := together(r.block("east-0", apart), r.block("east-1", apart))
 	missed := r.write(east, eastShop)
+	mustShowBy := time.Now().Add(limits.StaleAfter)
 	r.eventually(apart+" says that it is not ready", func() error {
 		if r.notReady(apart) == nil {
 			return errors.New("it is ready")
 		}
 		return nil
 	})
+	// A node is unready as soon as its first replica is no longer current. With many shards that is before the last.
+	time.Sleep(time.Until(mustShowBy))
 	r.showsOrRefuses(apart, missed)
 	heal()
 	r.everyNodeReady()
