@@ -71,6 +71,7 @@ const (
 	TopicArriving    Topic = 32 // the transport's own notice that more of a large TopicMirror message has come
 	TopicKnock       Topic = 26 // the directory's test of whether a node can be dialled
 	TopicKnockAnswer Topic = 27 // that it can
+	TopicProbe       Topic = 28 // a test of whether large packets pass between two nodes that share Raft groups
 	TopicPieces      Topic = 40 // long lists of credentials, from either region
 )
 
@@ -99,6 +100,8 @@ const (
 	LaneBulk
 	// LaneKnock is opened only toward the node that is to be tested. Answers take another.
 	LaneKnock
+	// LaneProbe is for messages that may get their connection stuck. It never falls back on small packets.
+	LaneProbe
 )
 
 // ForCallers reports whether a lane carries callers' requests and answers, which nothing in the core bounds.
@@ -119,6 +122,8 @@ func (t Topic) Lane() Lane {
 		return LaneBulk
 	case TopicKnock:
 		return LaneKnock
+	case TopicProbe:
+		return LaneProbe
 	default:
 		return LaneControl
 	}

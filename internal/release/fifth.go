@@ -44,3 +44,5 @@ const SalvageRenewsPurge = fifth
 const MovesShiftNoNumber = fifth
 // SalvageFlagsCondemned has a re-seed say which of its stranded settings were of a deleted tenant, as a rejoin does.
 const SalvageFlagsCondemned = fifth
+// PathProbes has nodes that share Raft groups test whether large packets pass between them.
+const PathProbes = fifth

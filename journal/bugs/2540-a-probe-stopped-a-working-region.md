@@ -9,7 +9,7 @@ With that fault on all three nodes, none of 30 was. 0.4.0 acknowledged every wri
 
 **Fix.** The padding is gone, with its two fields and its name in level 5.
 
-**Cost.** [2542](2542-a-leader-that-large-packets-do-not-reach-stays.md) is open again. It is the lesser bug: it needs large writes, and 0.4.0 has it too.
+**Cost.** [2542](2542-a-leader-that-large-packets-do-not-reach-stays.md) was open again, until probes had a connection of their own.
 
 **Test.** `TestSmallWritesGoOnOverPathsThatLoseLargePackets`.
 

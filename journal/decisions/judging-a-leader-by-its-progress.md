@@ -55,4 +55,4 @@ the probe [stopped regions whose writes were all small](../bugs/2540-a-probe-sto
 
 - A leader's network is tried again after a minute, and then every four, so a fault that stays costs its shards some seconds that often. Only a leader commits, so nothing else could show that it was mended.
 - If one follower is down, a leader that cannot commit stays. The other follower could not be elected without its vote, and its log is the longer.
-- A leader that large packets do not reach [keeps the lead](../bugs/2542-a-leader-that-large-packets-do-not-reach-stays.md).
+- It does not see a leader that large packets do not reach. [That has a remedy of its own](paths-that-lose-large-packets.md), which also lets a leader with one follower commit.

@@ -6,8 +6,9 @@
 //	Hung  Its disk or a worker has stopped just now (hung.go), or its entries do not get committed and applied though
 //	      its peers stand ready (progress.go). Leadership leaves at once.
 //	Slow  It leads worse than a peer would (slow.go), or its machine's host is crowded (crowded.go). Leadership leaves.
-//	Sick  It delivers far later than every peer, or cannot be dialled (sick.go). Reads leave too, and it is given no
-//	      replica. If that lasts the status names it, and in the end its replicas are moved off.
+//	Sick  It delivers far later than every peer, cannot be dialled (sick.go), or loses large packets (narrow.go). Reads
+//	      leave too, and it is given no replica. If that lasts the status names it, and in the end its replicas are
+//	      moved off.
 //
 // But for a crowded host, the judge does not ask what is wrong. It times four waits, which between them hold all that a request waits for
 // (waits.go). A starved disk, processor, memory or link lengthens at least one. Whatever else holds a node up

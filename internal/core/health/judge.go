@@ -57,6 +57,8 @@ type Peer struct {
 	Able, Slow bool
 	// HeldUp is the LongestStall of all its reports in this period. The last one may have forgotten a stall already.
 	HeldUp time.Duration
+	// LosesLarge says that the path to it has just lost a large packet, while small ones passed promptly.
+	LosesLarge bool
 }
 
 // Report is what a node tells its peers, for them to compare themselves with.
@@ -69,6 +71,8 @@ type Report struct {
 	Cores, SpareCores float64
 	// Withheld is that of its Situation.
 	Withheld float64
+	// PassesLarge says that some path of its own has just carried large packets. Only a peer's report has that.
+	PassesLarge bool
 }
 
 // LongestStall returns the longest that the node's loop or disk kept it from answering.
@@ -88,6 +92,7 @@ type Judge struct {
 	turnaround turnaround
 	hang       hang
 	progress   progress
+	narrowness narrowness
 	slowness   slowness
 	crowding   crowding
 	burden     burden
@@ -152,6 +157,9 @@ func (j *Judge) review(elapsed time.Duration, s Situation) {
 		}
 	}
 	j.sickness.review(elapsed, findings, s, j.slowness.resting())
+	if j.narrowness.review(elapsed, s.Peers) {
+		j.sickness.prove(Network, lastingAfter)
+	}
 	j.turnaround.endPeriod()
 }
 

@@ -67,12 +67,17 @@ func (s *sickness) review(elapsed time.Duration, found findings, at Situation, w
 	if !proven || s.empty {
 		return
 	}
-	s.cause = cause
-	s.provenFor += elapsed
-	s.extend(shortestRecovery, longestRecovery, relapseWithin)
+	s.prove(cause, elapsed)
 	if wasSlow || s.length > shortestRecovery {
 		s.provenFor = max(s.provenFor, lastingAfter)
 	}
+}
+
+// prove makes the node Sick, or keeps it so, on evidence that is worth so much time.
+func (s *sickness) prove(cause Cause, worth time.Duration) {
+	s.cause = cause
+	s.provenFor += worth
+	s.extend(shortestRecovery, longestRecovery, relapseWithin)
 }
 
 // weigh returns the first wait that is worse now, and has been for long enough.

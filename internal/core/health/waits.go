@@ -58,6 +58,9 @@ func (p *Path) Add(trip time.Duration) {
 	p.trips[0] = max(trip, leastWait)
 }
 
+// Prompt reports whether all the latest round trips were too quick to have lost a packet, or met a long queue.
+func (p *Path) Prompt() bool { return p.trips[0] != 0 && slices.Max(p.trips[:]) < overdueAfter }
+
 const (
 	// leastWait tells a wait that took no time from none at all, also on the wire.
 	leastWait = time.Microsecond

@@ -22,6 +22,8 @@ type connection struct {
 	stream    io.ReadWriter // the socket, or TLS over it
 	closed    atomic.Bool
 	forget    func() bool
+	// stuck says that it ended on a packet that did not get through. See narrow.go.
+	stuck atomic.Bool
 
 	// Set by the handshake. There is no route if the peer dialled some other address than the advertised one.
 	peer  machine.Sender
@@ -50,6 +52,9 @@ func (t *transport) newConnection(conn net.Conn) *connection {
 
 // close skips TLS's farewell, which could block. A frame cut short is never delivered anyway.
 func (c *connection) close() {
+	if c.socket.losesPackets() {
+		c.stuck.Store(true)
+	}
 	if !c.closed.Swap(true) {
 		c.forget()
 		_ = c.socket.Close()
@@ -86,7 +91,12 @@ func (c *connection) send(manner manner, frames ...frame) (left bool, err error)
 
 // receive hands what arrives to the loop, until the connection ends.
 func (c *connection) receive() {
-	defer c.close()
+	defer func() {
+		c.close()
+		if c.stuck.Load() && c.route != nil {
+			c.route.open() // before the peer dials, which may not know why the connection ended
+		}
+	}()
 	t, r := c.transport, bufio.NewReaderSize(c.stream, 16<<10)
 	arriving := func() { t.loop.post(event{from: &c.peer, topic: machine.TopicArriving}) }
 	for ahead := 0; ; {

@@ -30,14 +30,14 @@ type Proxy struct {
 	Sites   []machine.Site
 }
 
-// dial returns the first attempt of one round that connects.
-func (t *transport) dial(ctx context.Context, peer machine.Peer) (net.Conn, error) {
+// dial returns the first attempt of one round that connects. All but the first use a plain dialer.
+func (t *transport) dial(ctx context.Context, peer machine.Peer, first net.Dialer) (net.Conn, error) {
 	ctx, cancel := context.WithTimeout(ctx, dialRound)
 	defer cancel()
 	connected, refused := make(chan net.Conn), make(chan error, 1)
-	for {
+	for dialer := first; ; dialer = (net.Dialer{}) {
 		t.running.Go(func() {
-			socket, err := t.attempt(ctx, peer)
+			socket, err := t.attempt(ctx, peer, dialer)
 			if err == nil {
 				select {
 				case connected <- socket:
@@ -66,8 +66,7 @@ func (t *transport) dial(ctx context.Context, peer machine.Peer) (net.Conn, erro
 	}
 }
 
-func (t *transport) attempt(ctx context.Context, peer machine.Peer) (net.Conn, error) {
-	var dialer net.Dialer
+func (t *transport) attempt(ctx context.Context, peer machine.Peer, dialer net.Dialer) (net.Conn, error) {
 	if !slices.Contains(t.config.Proxy.Sites, peer.Site) {
 		socket, err := dialer.DialContext(ctx, "tcp", peer.Address)
 		if dns, ok := errors.AsType[*net.DNSError](err); ok && dns.IsNotFound {
@@ -75,12 +74,16 @@ func (t *transport) attempt(ctx context.Context, peer machine.Peer) (net.Conn, e
 		}
 		return socket, err
 	}
-	return DialThrough(ctx, t.config.Proxy.Address, t.self.Name, peer.Address)
+	return dialThrough(ctx, dialer, t.config.Proxy.Address, t.self.Name, peer.Address)
 }
 
 // DialThrough connects to an address through an HTTP CONNECT proxy, and tells the proxy the name of the process that it is from.
 func DialThrough(ctx context.Context, proxy, from, to string) (net.Conn, error) {
-	socket, err := new(net.Dialer).DialContext(ctx, "tcp", proxy)
+	return dialThrough(ctx, net.Dialer{}, proxy, from, to)
+}
+
+func dialThrough(ctx context.Context, dialer net.Dialer, proxy, from, to string) (net.Conn, error) {
+	socket, err := dialer.DialContext(ctx, "tcp", proxy)
 	if err != nil {
 		return nil, err
 	}

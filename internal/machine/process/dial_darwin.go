@@ -12,3 +12,6 @@ func giveUpAfter(fd int, d time.Duration) error {
 
 // neverPause has nothing to do where there is no BBR.
 func neverPause(int) {}
+
+// resending need not know, since this kernel tries smaller packets by itself.
+func resending(int) bool { return false }

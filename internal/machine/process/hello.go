@@ -60,7 +60,7 @@ func (h hello) agree(own hello) error {
 		return mismatch(own, h)
 	case h.Cluster != own.Cluster:
 		return refusef("%.64s is of cluster %.64q, and %s of cluster %q", h.Name, h.Cluster, own.Name, own.Cluster)
-	case h.Site < machine.East || h.Site > machine.Witness || h.Lane > machine.LaneKnock || h.Name == "" || h.Address == "":
+	case h.Site < machine.East || h.Site > machine.Witness || h.Lane > machine.LaneProbe || h.Name == "" || h.Address == "":
 		return refusal("the hello is malformed")
 	case h.Shards != own.Shards && h.Site != machine.Witness && own.Site != machine.Witness:
 		return refusef("%.64s has %d shards, and %s has %d", h.Name, h.Shards, own.Name, own.Shards)

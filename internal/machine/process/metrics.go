@@ -31,6 +31,7 @@ var topicNames = [...]string{
 	machine.TopicParcel:      "parcel",
 	machine.TopicKnock:       "knock",
 	machine.TopicKnockAnswer: "knock_answer",
+	machine.TopicProbe:       "probe",
 }
 
 // known folds the topics of later versions into one, to bound the labels.

@@ -37,6 +37,8 @@ type route struct {
 	queued     int
 	busy       bool // the goroutine has something to write, and until it has, the loop may not
 	connection *connection
+	// wasStuck says that the last connection ended stuck, and that none has been dialled or taken since.
+	wasStuck bool
 	// stopDial is set while this end dials, and greeting from when that dial has reached the peer.
 	stopDial context.CancelFunc
 	greeting bool
@@ -139,9 +141,22 @@ func (r *route) current() *connection {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if r.connection != nil && r.connection.closed.Load() {
+		r.wasStuck = r.connection.stuck.Load()
 		r.connection = nil
 	}
 	return r.connection
+}
+
+// nextDialer returns the dialer for the first attempt of a dial.
+func (r *route) nextDialer() net.Dialer {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	wasStuck := r.wasStuck
+	r.wasStuck = false
+	if wasStuck && r.lane != machine.LaneProbe {
+		return smallPacketDialer
+	}
+	return net.Dialer{}
 }
 
 // connect dials, until that succeeds, fails, or is overtaken by the peer's own dial.
@@ -155,7 +170,7 @@ func (r *route) connect() *connection {
 	}
 
 	t := r.transport
-	socket, err := t.dial(ctx, r.peer)
+	socket, err := t.dial(ctx, r.peer, r.nextDialer())
 	if err != nil {
 		t.failed(r.peer.Address, err)
 		return r.current()
@@ -203,6 +218,7 @@ func (r *route) adopt(c *connection) {
 		r.connection.close()
 	}
 	r.connection, c.route = c, r
+	r.wasStuck = false
 	if r.stopDial != nil {
 		r.stopDial()
 	}

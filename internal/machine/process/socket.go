@@ -13,9 +13,9 @@ import (
 // directBytes, so that this never happens on the loop.
 const writeBytes = 256 << 10
 
-// handshakePiece is the most that one write takes during a handshake, and fits in a packet on any usual path. Sent whole,
-// TLS's answer to a dialler is over 1,500 bytes, so a node with a wrong MTU could not be dialled even for small requests.
-const handshakePiece = 1200
+// handshakePiece is the most that one write takes during a handshake. Sent whole, TLS's answer to a dialler is over
+// 1,500 bytes, so a node with a wrong MTU could not be dialled even for small requests.
+const handshakePiece = smallPacketBytes
 
 // socket sits beneath TLS and gathers what TLS writes. Otherwise each record of 16 KiB would be a
 // system call and a packet, and a write could not be left half done.

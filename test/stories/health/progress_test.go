@@ -2,6 +2,7 @@ package health
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -99,6 +100,15 @@ func TestALeaderThatMakesNoProgressIsReplacedWithinTenSecondsAndNamed(t *testing
 // narrowPaths loses the large packets on some paths. A connection carries nothing behind such a packet, until it is
 // replaced a second later.
 func narrowPaths(c *Cluster, narrow func(from, to machine.Peer) bool) {
+	stickConnections(c, narrow, func(machine.Lane) bool { return true })
+}
+
+// narrowPathsUntilRedialled is narrowPaths where the new connection has small packets, as package process makes it.
+func narrowPathsUntilRedialled(c *Cluster, narrow func(from, to machine.Peer) bool) {
+	stickConnections(c, narrow, func(lane machine.Lane) bool { return lane == machine.LaneProbe })
+}
+
+func stickConnections(c *Cluster, narrow func(from, to machine.Peer) bool, sticksAgain func(machine.Lane) bool) {
 	type connection struct {
 		from, to machine.Peer
 		lane     machine.Lane
@@ -106,7 +116,8 @@ func narrowPaths(c *Cluster, narrow func(from, to machine.Peer) bool) {
 	stuckUntil, lost := map[connection]time.Duration{}, false
 	c.Sent = func(from machine.Sender, to machine.Peer, topic machine.Topic, body []byte) {
 		on := connection{from.Peer, to, topic.Lane()}
-		if from.Peer != to && narrow(from.Peer, to) && len(body) > 1500 && c.Now() >= stuckUntil[on] {
+		mayStick := stuckUntil[on] == 0 || c.Now() >= stuckUntil[on] && sticksAgain(on.lane)
+		if from.Peer != to && narrow(from.Peer, to) && len(body) > 1500 && mayStick {
 			stuckUntil[on] = c.Now() + time.Second
 		}
 		lost = c.Now() < stuckUntil[on]
@@ -115,7 +126,6 @@ func narrowPaths(c *Cluster, narrow func(from, to machine.Peer) bool) {
 }
 
 func TestALeaderThatLargePacketsDoNotReachIsReplacedWithinTenSecondsAndNamed(t *testing.T) {
-	knownissue.Expect(t, 2542, "that it leads is true")
 	c := NewCluster(t, WithOneLog)
 	sick, follower, _ := c.WithAFollower()
 	narrowPaths(c, func(_, to machine.Peer) bool { return to == sick.Peer })
@@ -123,6 +133,56 @@ func TestALeaderThatLargePacketsDoNotReachIsReplacedWithinTenSecondsAndNamed(t *
 	Equal(c, "that it leads", leads(sick), false)
 	Equal(c, "the sick node", named(c, alarm.NodeSick), sick.Name)
 	Equal(c, "the error", c.DoAt(follower, Put("acme", "large", Noise(1, 16<<10), "")).GetError(), nil)
+}
+
+func TestWhoIsNamedForLosingLargePackets(t *testing.T) {
+	type path struct{ from, to int } // by place in the cell, where the leader is first
+	for name, test := range map[string]struct {
+		narrow  func(path) bool
+		culprit []int
+	}{
+		"all from the leader": {func(p path) bool { return p.from == 0 }, []int{0}},
+		"all to a follower":   {func(p path) bool { return p.to == 2 }, []int{2}},
+		"on one path":         {func(p path) bool { return p.from+p.to == 1 }, nil},
+		"on every path":       {func(path) bool { return true }, nil},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := NewCluster(t, WithOneLog)
+			leader, follower, other := c.WithAFollower()
+			cell := []*Node{leader, follower, other}
+			places := []machine.Peer{leader.Peer, follower.Peer, other.Peer}
+			narrowPathsUntilRedialled(c, func(from, to machine.Peer) bool {
+				p := path{slices.Index(places, from), slices.Index(places, to)}
+				return min(p.from, p.to) >= 0 && test.narrow(p)
+			})
+			writeLarge(c, follower, 10*time.Second)
+			want := ""
+			for _, place := range test.culprit {
+				want = cell[place].Name
+			}
+			for range 10 {
+				Equal(c, "the sick node", named(c, alarm.NodeSick), want)
+				Equal(c, "that the leader stays", leads(leader), want != leader.Name)
+				Equal(c, "the writes that were acknowledged", writeLarge(c, follower, time.Second), 20)
+			}
+			c.Heal()
+			c.Run(15 * time.Second)
+			Equal(c, "the sick node, once mended", named(c, alarm.NodeSick), "")
+		})
+	}
+}
+
+func TestNoPathIsProbedUntilTheUpgradeIsFinished(t *testing.T) {
+	c := NewCluster(t, WithOneLog, AtPreviousLevel)
+	probed := false
+	c.Sent = func(_ machine.Sender, _ machine.Peer, topic machine.Topic, _ []byte) {
+		probed = probed || topic == machine.TopicProbe
+	}
+	c.Run(5 * time.Second)
+	Equal(c, "that a path was probed before", probed, false)
+	c.Upgrade()
+	c.Run(5 * time.Second)
+	Equal(c, "that one was after", probed, true)
 }
 
 func TestSmallWritesGoOnOverPathsThatLoseLargePackets(t *testing.T) {
@@ -277,14 +337,15 @@ func TestARegionWhoseDisksAreOnlySlowIsNotTakenOver(t *testing.T) {
 	Equal(c, "the number of takeovers", len(c.Takeovers(West)), 0)
 }
 
-func TestALeaderThatCannotCommitGivesWayToItsOnlyFollower(t *testing.T) {
-	knownissue.Expect(t, 2470, "that it leads is true")
+func TestALeaderThatLosesLargePacketsCommitsWithItsOnlyFollower(t *testing.T) {
 	c := NewCluster(t, WithOneLog)
 	sick, follower, other := c.WithAFollower()
 	other.Kill()
-	obstacles["large packets are lost"](c, func(p machine.Peer) bool { return p == sick.Peer })
-	writeLarge(c, follower, 15*time.Second)
-	Equal(c, "that it leads", leads(sick), false)
+	narrowPathsUntilRedialled(c, func(from, to machine.Peer) bool { return from == sick.Peer || to == sick.Peer })
+	writeLarge(c, follower, 5*time.Second)
+	if acknowledged := writeLarge(c, follower, 15*time.Second); acknowledged < 300 {
+		t.Errorf("%d of 300 writes were acknowledged", acknowledged)
+	}
 }
 
 func TestACellThatCanCommitNothingIsTakenOver(t *testing.T) {

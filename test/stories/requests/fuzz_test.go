@@ -26,7 +26,7 @@ var topics = []machine.Topic{
 	machine.TopicGrant, machine.TopicCall, machine.TopicMirror, machine.TopicMirrorBeat, machine.TopicRemoteWrite,
 	machine.TopicSeed, machine.TopicRemoteView, machine.TopicLagProbes, machine.TopicRollCall, machine.TopicRemoteBody,
 	machine.TopicRemoteRead, machine.TopicRemotePage, machine.TopicRepair, machine.TopicGap, machine.TopicParcel,
-	machine.TopicStopping, machine.TopicKnock, machine.TopicKnockAnswer, machine.TopicPieces,
+	machine.TopicStopping, machine.TopicKnock, machine.TopicKnockAnswer, machine.TopicPieces, machine.TopicProbe,
 }
 
 // FuzzMessage has every node send any bytes to every other, on every topic.

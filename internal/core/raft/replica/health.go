@@ -152,7 +152,9 @@ func (h *Host) situation() health.Situation {
 			met = append(met, p)
 			c := g.elector.candidateOn(p)
 			able := p.Up() && !c.Unable
-			s.Peers = append(s.Peers, health.Peer{Report: p.report, Able: able, Slow: c.Slow, HeldUp: p.heldUp})
+			s.Peers = append(s.Peers, health.Peer{
+				Report: p.report, Able: able, Slow: c.Slow, HeldUp: p.heldUp, LosesLarge: p.probed.lost,
+			})
 			p.heldUp = 0
 		}
 	}
@@ -168,6 +170,9 @@ func (p *peer) tellHealth(heartbeat *replicapb.NodeHeartbeat) {
 	heartbeat.Waits = &replicapb.Waits{EchoHeldNs: int64(p.host.m.Now().Sub(p.HeartbeatAt())), Cores: float32(report.Cores)}
 	heartbeat.Waits.SpareCores = float32(p.host.ownSpareCores())
 	heartbeat.Waits.Withheld = float32(report.Withheld)
+	heartbeat.Waits.PassesLarge = slices.ContainsFunc(p.host.peerList, func(other *peer) bool {
+		return other.probed.passed
+	})
 	for _, w := range report.Waits {
 		heartbeat.Waits.ShortestUs = append(heartbeat.Waits.ShortestUs, uint64(w.Shortest.Microseconds()))
 		heartbeat.Waits.LongestUs = append(heartbeat.Waits.LongestUs, uint64(w.Longest.Microseconds()))
@@ -182,6 +187,7 @@ func (p *peer) hearHealth(heartbeat *replicapb.NodeHeartbeat) {
 	}
 	p.report.Cores, p.report.SpareCores = float64(waits.Cores), float64(waits.SpareCores)
 	p.report.Withheld = float64(waits.Withheld)
+	p.report.PassesLarge = waits.PassesLarge
 	for i := range min(len(p.report.Waits), len(waits.ShortestUs), len(waits.LongestUs)) {
 		p.report.Waits[i] = health.Wait{
 			Shortest: time.Duration(waits.ShortestUs[i]) * time.Microsecond,

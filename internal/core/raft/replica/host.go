@@ -147,6 +147,7 @@ type Host struct {
 	rollCalls  *call.Line[replicapb.RollCall, replicapb.RollAnswer, *replicapb.RollCall, *replicapb.RollAnswer]
 	repairs    *call.Line[replicapb.RepairRequest, replicapb.RepairReply, *replicapb.RepairRequest, *replicapb.RepairReply]
 	gaps       *call.Line[replicapb.GapRequest, replicapb.GapReply, *replicapb.GapRequest, *replicapb.GapReply]
+	probes     *call.Line[replicapb.Probe, replicapb.Probe, *replicapb.Probe, *replicapb.Probe]
 	repaired   uint64
 
 	unfiled      map[GroupID][]string // the files of writes that were set aside, oldest first
@@ -221,6 +222,7 @@ func Open(m machine.Machine, c Config) (*Host, error) {
 	h.rollCalls = call.NewLine(m, machine.TopicRollCall, h.answerRoll)
 	h.repairs = call.NewLine(m, machine.TopicRepair, h.answerRepair)
 	h.gaps = call.NewLine(m, machine.TopicGap, h.answerGap)
+	h.probes = call.NewLine(m, machine.TopicProbe, answerProbe)
 	h.probeDisk()
 	machine.Every(m, tick, h.tick)
 	return h, nil
@@ -384,6 +386,7 @@ func (h *Host) tick() {
 	h.retireSegments()
 	if h.now%second == 0 {
 		h.probeDisk()
+		h.probePaths()
 		h.testDirectory()
 		h.saveStale()
 		h.retrySaves()

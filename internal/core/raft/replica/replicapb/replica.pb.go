@@ -125,7 +125,7 @@ func (x Reply_Verdict) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Reply_Verdict.Descriptor instead.
 func (Reply_Verdict) EnumDescriptor() ([]byte, []int) {
-	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{21, 0}
+	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{22, 0}
 }
 
 // Membership is a group's members, by node name.
@@ -1322,7 +1322,9 @@ type Waits struct {
 	// How many more it could have used. It is negative while reads queue there.
 	SpareCores float32 `protobuf:"fixed32,5,opt,name=spare_cores,json=spareCores,proto3" json:"spare_cores,omitempty"`
 	// The share of its cores' time that its machine's host has lately kept from it.
-	Withheld      float32 `protobuf:"fixed32,6,opt,name=withheld,proto3" json:"withheld,omitempty"`
+	Withheld float32 `protobuf:"fixed32,6,opt,name=withheld,proto3" json:"withheld,omitempty"`
+	// Its last Probe of some peer was answered.
+	PassesLarge   bool `protobuf:"varint,7,opt,name=passes_large,json=passesLarge,proto3" json:"passes_large,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1397,6 +1399,13 @@ func (x *Waits) GetWithheld() float32 {
 		return x.Withheld
 	}
 	return 0
+}
+
+func (x *Waits) GetPassesLarge() bool {
+	if x != nil {
+		return x.PassesLarge
+	}
+	return false
 }
 
 // Room is the bytes of each kind that a disk can still take, once all that its node has accepted is on it.
@@ -2002,6 +2011,51 @@ func (*RollCall) Descriptor() ([]byte, []int) {
 	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{16}
 }
 
+// Probe is both a question and its answer, which each fill a packet. From feature level 5.
+type Probe struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Padding       []byte                 `protobuf:"bytes,1,opt,name=padding,proto3" json:"padding,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Probe) Reset() {
+	*x = Probe{}
+	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Probe) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Probe) ProtoMessage() {}
+
+func (x *Probe) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Probe.ProtoReflect.Descriptor instead.
+func (*Probe) Descriptor() ([]byte, []int) {
+	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *Probe) GetPadding() []byte {
+	if x != nil {
+		return x.Padding
+	}
+	return nil
+}
+
 // RollAnswer lists those groups, and the term of each.
 type RollAnswer struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2013,7 +2067,7 @@ type RollAnswer struct {
 
 func (x *RollAnswer) Reset() {
 	*x = RollAnswer{}
-	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[17]
+	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2025,7 +2079,7 @@ func (x *RollAnswer) String() string {
 func (*RollAnswer) ProtoMessage() {}
 
 func (x *RollAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[17]
+	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2038,7 +2092,7 @@ func (x *RollAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RollAnswer.ProtoReflect.Descriptor instead.
 func (*RollAnswer) Descriptor() ([]byte, []int) {
-	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{17}
+	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *RollAnswer) GetGroups() []uint32 {
@@ -2073,7 +2127,7 @@ type Transfer struct {
 
 func (x *Transfer) Reset() {
 	*x = Transfer{}
-	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[18]
+	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2085,7 +2139,7 @@ func (x *Transfer) String() string {
 func (*Transfer) ProtoMessage() {}
 
 func (x *Transfer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[18]
+	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2098,7 +2152,7 @@ func (x *Transfer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Transfer.ProtoReflect.Descriptor instead.
 func (*Transfer) Descriptor() ([]byte, []int) {
-	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{18}
+	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Transfer) GetGroup() uint32 {
@@ -2197,7 +2251,7 @@ type Offer struct {
 
 func (x *Offer) Reset() {
 	*x = Offer{}
-	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[19]
+	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2209,7 +2263,7 @@ func (x *Offer) String() string {
 func (*Offer) ProtoMessage() {}
 
 func (x *Offer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[19]
+	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2222,7 +2276,7 @@ func (x *Offer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Offer.ProtoReflect.Descriptor instead.
 func (*Offer) Descriptor() ([]byte, []int) {
-	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{19}
+	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Offer) GetRecoveryGeneration() *RecoveryGeneration {
@@ -2286,7 +2340,7 @@ type Chunk struct {
 
 func (x *Chunk) Reset() {
 	*x = Chunk{}
-	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[20]
+	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2298,7 +2352,7 @@ func (x *Chunk) String() string {
 func (*Chunk) ProtoMessage() {}
 
 func (x *Chunk) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[20]
+	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2311,7 +2365,7 @@ func (x *Chunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Chunk.ProtoReflect.Descriptor instead.
 func (*Chunk) Descriptor() ([]byte, []int) {
-	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{20}
+	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Chunk) GetSequence() uint64 {
@@ -2368,7 +2422,7 @@ type Reply struct {
 
 func (x *Reply) Reset() {
 	*x = Reply{}
-	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[21]
+	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2380,7 +2434,7 @@ func (x *Reply) String() string {
 func (*Reply) ProtoMessage() {}
 
 func (x *Reply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[21]
+	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2393,7 +2447,7 @@ func (x *Reply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reply.ProtoReflect.Descriptor instead.
 func (*Reply) Descriptor() ([]byte, []int) {
-	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{21}
+	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Reply) GetVerdict() Reply_Verdict {
@@ -2429,7 +2483,7 @@ type RepairRequest struct {
 
 func (x *RepairRequest) Reset() {
 	*x = RepairRequest{}
-	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[22]
+	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2441,7 +2495,7 @@ func (x *RepairRequest) String() string {
 func (*RepairRequest) ProtoMessage() {}
 
 func (x *RepairRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[22]
+	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2454,7 +2508,7 @@ func (x *RepairRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RepairRequest.ProtoReflect.Descriptor instead.
 func (*RepairRequest) Descriptor() ([]byte, []int) {
-	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{22}
+	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *RepairRequest) GetGroup() uint32 {
@@ -2518,7 +2572,7 @@ type PieceRequest struct {
 
 func (x *PieceRequest) Reset() {
 	*x = PieceRequest{}
-	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[23]
+	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2530,7 +2584,7 @@ func (x *PieceRequest) String() string {
 func (*PieceRequest) ProtoMessage() {}
 
 func (x *PieceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[23]
+	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2543,7 +2597,7 @@ func (x *PieceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PieceRequest.ProtoReflect.Descriptor instead.
 func (*PieceRequest) Descriptor() ([]byte, []int) {
-	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{23}
+	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *PieceRequest) GetStart() []byte {
@@ -2584,7 +2638,7 @@ type Piece struct {
 
 func (x *Piece) Reset() {
 	*x = Piece{}
-	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[24]
+	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2596,7 +2650,7 @@ func (x *Piece) String() string {
 func (*Piece) ProtoMessage() {}
 
 func (x *Piece) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[24]
+	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2609,7 +2663,7 @@ func (x *Piece) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Piece.ProtoReflect.Descriptor instead.
 func (*Piece) Descriptor() ([]byte, []int) {
-	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{24}
+	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Piece) GetPairs() []byte {
@@ -2651,7 +2705,7 @@ type ProposalID struct {
 
 func (x *ProposalID) Reset() {
 	*x = ProposalID{}
-	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[25]
+	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2663,7 +2717,7 @@ func (x *ProposalID) String() string {
 func (*ProposalID) ProtoMessage() {}
 
 func (x *ProposalID) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[25]
+	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2676,7 +2730,7 @@ func (x *ProposalID) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProposalID.ProtoReflect.Descriptor instead.
 func (*ProposalID) Descriptor() ([]byte, []int) {
-	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{25}
+	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ProposalID) GetIndex() uint64 {
@@ -2709,7 +2763,7 @@ type Wanted struct {
 
 func (x *Wanted) Reset() {
 	*x = Wanted{}
-	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[26]
+	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2721,7 +2775,7 @@ func (x *Wanted) String() string {
 func (*Wanted) ProtoMessage() {}
 
 func (x *Wanted) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[26]
+	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2734,7 +2788,7 @@ func (x *Wanted) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Wanted.ProtoReflect.Descriptor instead.
 func (*Wanted) Descriptor() ([]byte, []int) {
-	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{26}
+	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Wanted) GetKey() []byte {
@@ -2801,7 +2855,7 @@ type RepairReply struct {
 
 func (x *RepairReply) Reset() {
 	*x = RepairReply{}
-	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[27]
+	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2813,7 +2867,7 @@ func (x *RepairReply) String() string {
 func (*RepairReply) ProtoMessage() {}
 
 func (x *RepairReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[27]
+	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2826,7 +2880,7 @@ func (x *RepairReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RepairReply.ProtoReflect.Descriptor instead.
 func (*RepairReply) Descriptor() ([]byte, []int) {
-	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{27}
+	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *RepairReply) GetValues() [][]byte {
@@ -2951,7 +3005,7 @@ type GapRequest struct {
 
 func (x *GapRequest) Reset() {
 	*x = GapRequest{}
-	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[28]
+	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2963,7 +3017,7 @@ func (x *GapRequest) String() string {
 func (*GapRequest) ProtoMessage() {}
 
 func (x *GapRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[28]
+	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2976,7 +3030,7 @@ func (x *GapRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GapRequest.ProtoReflect.Descriptor instead.
 func (*GapRequest) Descriptor() ([]byte, []int) {
-	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{28}
+	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *GapRequest) GetGroup() uint32 {
@@ -3065,7 +3119,7 @@ type GivenUp struct {
 
 func (x *GivenUp) Reset() {
 	*x = GivenUp{}
-	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[29]
+	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3077,7 +3131,7 @@ func (x *GivenUp) String() string {
 func (*GivenUp) ProtoMessage() {}
 
 func (x *GivenUp) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[29]
+	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3090,7 +3144,7 @@ func (x *GivenUp) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GivenUp.ProtoReflect.Descriptor instead.
 func (*GivenUp) Descriptor() ([]byte, []int) {
-	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{29}
+	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *GivenUp) GetEntry() *Position {
@@ -3142,7 +3196,7 @@ type GapReply struct {
 
 func (x *GapReply) Reset() {
 	*x = GapReply{}
-	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[30]
+	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3154,7 +3208,7 @@ func (x *GapReply) String() string {
 func (*GapReply) ProtoMessage() {}
 
 func (x *GapReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[30]
+	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3167,7 +3221,7 @@ func (x *GapReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GapReply.ProtoReflect.Descriptor instead.
 func (*GapReply) Descriptor() ([]byte, []int) {
-	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{30}
+	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *GapReply) GetEntries() [][]byte {
@@ -3232,7 +3286,7 @@ type Extent struct {
 
 func (x *Extent) Reset() {
 	*x = Extent{}
-	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[31]
+	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3244,7 +3298,7 @@ func (x *Extent) String() string {
 func (*Extent) ProtoMessage() {}
 
 func (x *Extent) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[31]
+	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3257,7 +3311,7 @@ func (x *Extent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Extent.ProtoReflect.Descriptor instead.
 func (*Extent) Descriptor() ([]byte, []int) {
-	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{31}
+	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Extent) GetStart() []byte {
@@ -3419,7 +3473,7 @@ const file_internal_core_raft_replica_replicapb_replica_proto_rawDesc = "" +
 	"\tduplicate\x18\" \x01(\bR\tduplicate\x12*\n" +
 	"\x04room\x18) \x01(\v2\x16.homeport.replica.RoomR\x04room\x12\x17\n" +
 	"\aunix_ms\x18: \x01(\x03R\x06unixMs\x12-\n" +
-	"\x05waits\x18< \x01(\v2\x17.homeport.replica.WaitsR\x05waits\"\xbc\x01\n" +
+	"\x05waits\x18< \x01(\v2\x17.homeport.replica.WaitsR\x05waits\"\xdf\x01\n" +
 	"\x05Waits\x12\x1f\n" +
 	"\vshortest_us\x18\x01 \x03(\x04R\n" +
 	"shortestUs\x12\x1d\n" +
@@ -3430,7 +3484,8 @@ const file_internal_core_raft_replica_replicapb_replica_proto_rawDesc = "" +
 	"\x05cores\x18\x04 \x01(\x02R\x05cores\x12\x1f\n" +
 	"\vspare_cores\x18\x05 \x01(\x02R\n" +
 	"spareCores\x12\x1a\n" +
-	"\bwithheld\x18\x06 \x01(\x02R\bwithheld\"l\n" +
+	"\bwithheld\x18\x06 \x01(\x02R\bwithheld\x12!\n" +
+	"\fpasses_large\x18\a \x01(\bR\vpassesLarge\"l\n" +
 	"\x04Room\x12\x16\n" +
 	"\x06writes\x18\x01 \x01(\x12R\x06writes\x12\x18\n" +
 	"\adeletes\x18\x02 \x01(\x12R\adeletes\x12\x14\n" +
@@ -3490,7 +3545,9 @@ const file_internal_core_raft_replica_replicapb_replica_proto_rawDesc = "" +
 	"\vnearly_full\x18\x0f \x01(\bR\n" +
 	"nearlyFullJ\x04\b\x10\x10\x11J\x04\b\x11\x10\x12\"\n" +
 	"\n" +
-	"\bRollCall\":\n" +
+	"\bRollCall\"!\n" +
+	"\x05Probe\x12\x18\n" +
+	"\apadding\x18\x01 \x01(\fR\apadding\":\n" +
 	"\n" +
 	"RollAnswer\x12\x16\n" +
 	"\x06groups\x18\x01 \x03(\rR\x06groups\x12\x14\n" +
@@ -3624,7 +3681,7 @@ func file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP() []byt
 }
 
 var file_internal_core_raft_replica_replicapb_replica_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_core_raft_replica_replicapb_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
+var file_internal_core_raft_replica_replicapb_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
 var file_internal_core_raft_replica_replicapb_replica_proto_goTypes = []any{
 	(Kept_Reason)(0),           // 0: homeport.replica.Kept.Reason
 	(Reply_Verdict)(0),         // 1: homeport.replica.Reply.Verdict
@@ -3645,27 +3702,28 @@ var file_internal_core_raft_replica_replicapb_replica_proto_goTypes = []any{
 	(*Comparison)(nil),         // 16: homeport.replica.Comparison
 	(*Handicap)(nil),           // 17: homeport.replica.Handicap
 	(*RollCall)(nil),           // 18: homeport.replica.RollCall
-	(*RollAnswer)(nil),         // 19: homeport.replica.RollAnswer
-	(*Transfer)(nil),           // 20: homeport.replica.Transfer
-	(*Offer)(nil),              // 21: homeport.replica.Offer
-	(*Chunk)(nil),              // 22: homeport.replica.Chunk
-	(*Reply)(nil),              // 23: homeport.replica.Reply
-	(*RepairRequest)(nil),      // 24: homeport.replica.RepairRequest
-	(*PieceRequest)(nil),       // 25: homeport.replica.PieceRequest
-	(*Piece)(nil),              // 26: homeport.replica.Piece
-	(*ProposalID)(nil),         // 27: homeport.replica.ProposalID
-	(*Wanted)(nil),             // 28: homeport.replica.Wanted
-	(*RepairReply)(nil),        // 29: homeport.replica.RepairReply
-	(*GapRequest)(nil),         // 30: homeport.replica.GapRequest
-	(*GivenUp)(nil),            // 31: homeport.replica.GivenUp
-	(*GapReply)(nil),           // 32: homeport.replica.GapReply
-	(*Extent)(nil),             // 33: homeport.replica.Extent
+	(*Probe)(nil),              // 19: homeport.replica.Probe
+	(*RollAnswer)(nil),         // 20: homeport.replica.RollAnswer
+	(*Transfer)(nil),           // 21: homeport.replica.Transfer
+	(*Offer)(nil),              // 22: homeport.replica.Offer
+	(*Chunk)(nil),              // 23: homeport.replica.Chunk
+	(*Reply)(nil),              // 24: homeport.replica.Reply
+	(*RepairRequest)(nil),      // 25: homeport.replica.RepairRequest
+	(*PieceRequest)(nil),       // 26: homeport.replica.PieceRequest
+	(*Piece)(nil),              // 27: homeport.replica.Piece
+	(*ProposalID)(nil),         // 28: homeport.replica.ProposalID
+	(*Wanted)(nil),             // 29: homeport.replica.Wanted
+	(*RepairReply)(nil),        // 30: homeport.replica.RepairReply
+	(*GapRequest)(nil),         // 31: homeport.replica.GapRequest
+	(*GivenUp)(nil),            // 32: homeport.replica.GivenUp
+	(*GapReply)(nil),           // 33: homeport.replica.GapReply
+	(*Extent)(nil),             // 34: homeport.replica.Extent
 }
 var file_internal_core_raft_replica_replicapb_replica_proto_depIdxs = []int32{
 	2,  // 0: homeport.replica.Applied.membership:type_name -> homeport.replica.Membership
 	5,  // 1: homeport.replica.Applied.marker:type_name -> homeport.replica.Position
 	4,  // 2: homeport.replica.Applied.term_ends:type_name -> homeport.replica.Source
-	33, // 3: homeport.replica.Applied.extents:type_name -> homeport.replica.Extent
+	34, // 3: homeport.replica.Applied.extents:type_name -> homeport.replica.Extent
 	4,  // 4: homeport.replica.Applied.settled_ends:type_name -> homeport.replica.Source
 	4,  // 5: homeport.replica.Applied.unsettled_ends:type_name -> homeport.replica.Source
 	8,  // 6: homeport.replica.Head.recovery_generation:type_name -> homeport.replica.RecoveryGeneration
@@ -3685,20 +3743,20 @@ var file_internal_core_raft_replica_replicapb_replica_proto_depIdxs = []int32{
 	13, // 20: homeport.replica.Disks.latest:type_name -> homeport.replica.Disk
 	16, // 21: homeport.replica.Standing.comparison:type_name -> homeport.replica.Comparison
 	16, // 22: homeport.replica.Standing.third_release_comparison:type_name -> homeport.replica.Comparison
-	21, // 23: homeport.replica.Transfer.offer:type_name -> homeport.replica.Offer
-	22, // 24: homeport.replica.Transfer.chunk:type_name -> homeport.replica.Chunk
-	23, // 25: homeport.replica.Transfer.reply:type_name -> homeport.replica.Reply
+	22, // 23: homeport.replica.Transfer.offer:type_name -> homeport.replica.Offer
+	23, // 24: homeport.replica.Transfer.chunk:type_name -> homeport.replica.Chunk
+	24, // 25: homeport.replica.Transfer.reply:type_name -> homeport.replica.Reply
 	8,  // 26: homeport.replica.Offer.recovery_generation:type_name -> homeport.replica.RecoveryGeneration
 	3,  // 27: homeport.replica.Offer.applied:type_name -> homeport.replica.Applied
-	28, // 28: homeport.replica.Chunk.damaged:type_name -> homeport.replica.Wanted
+	29, // 28: homeport.replica.Chunk.damaged:type_name -> homeport.replica.Wanted
 	1,  // 29: homeport.replica.Reply.verdict:type_name -> homeport.replica.Reply.Verdict
-	28, // 30: homeport.replica.RepairRequest.values:type_name -> homeport.replica.Wanted
-	27, // 31: homeport.replica.RepairRequest.voidable:type_name -> homeport.replica.ProposalID
-	25, // 32: homeport.replica.RepairRequest.piece:type_name -> homeport.replica.PieceRequest
-	27, // 33: homeport.replica.RepairReply.voidable:type_name -> homeport.replica.ProposalID
+	29, // 30: homeport.replica.RepairRequest.values:type_name -> homeport.replica.Wanted
+	28, // 31: homeport.replica.RepairRequest.voidable:type_name -> homeport.replica.ProposalID
+	26, // 32: homeport.replica.RepairRequest.piece:type_name -> homeport.replica.PieceRequest
+	28, // 33: homeport.replica.RepairReply.voidable:type_name -> homeport.replica.ProposalID
 	3,  // 34: homeport.replica.RepairReply.saved:type_name -> homeport.replica.Applied
-	26, // 35: homeport.replica.RepairReply.piece:type_name -> homeport.replica.Piece
-	31, // 36: homeport.replica.GapRequest.given_up:type_name -> homeport.replica.GivenUp
+	27, // 35: homeport.replica.RepairReply.piece:type_name -> homeport.replica.Piece
+	32, // 36: homeport.replica.GapRequest.given_up:type_name -> homeport.replica.GivenUp
 	5,  // 37: homeport.replica.GivenUp.entry:type_name -> homeport.replica.Position
 	4,  // 38: homeport.replica.GivenUp.source:type_name -> homeport.replica.Source
 	39, // [39:39] is the sub-list for method output_type
@@ -3714,7 +3772,7 @@ func file_internal_core_raft_replica_replicapb_replica_proto_init() {
 		return
 	}
 	file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[7].OneofWrappers = []any{}
-	file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[18].OneofWrappers = []any{
+	file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[19].OneofWrappers = []any{
 		(*Transfer_Offer)(nil),
 		(*Transfer_Chunk)(nil),
 		(*Transfer_Reply)(nil),
@@ -3725,7 +3783,7 @@ func file_internal_core_raft_replica_replicapb_replica_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_core_raft_replica_replicapb_replica_proto_rawDesc), len(file_internal_core_raft_replica_replicapb_replica_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   32,
+			NumMessages:   33,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
