@@ -72,6 +72,8 @@ const (
 	TopicKnock       Topic = 26 // the directory's test of whether a node can be dialled
 	TopicKnockAnswer Topic = 27 // that it can
 	TopicProbe       Topic = 28 // a test of whether large packets pass between two nodes that share Raft groups
+	TopicDetour      Topic = 33 // TopicCall's messages, by way of a third node
+	TopicDetourPing  Topic = 34 // tests of whether that is needed
 	TopicPieces      Topic = 40 // long lists of credentials, from either region
 )
 
@@ -112,7 +114,7 @@ func (t Topic) Lane() Lane {
 	switch t {
 	case TopicRaft, TopicRollCall, TopicMirror:
 		return LaneData
-	case TopicCall, TopicRemoteWrite, TopicRemoteView:
+	case TopicCall, TopicDetour, TopicRemoteWrite, TopicRemoteView:
 		return LaneCalls
 	case TopicRemoteRead:
 		return LaneReads

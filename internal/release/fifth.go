@@ -46,3 +46,6 @@ const MovesShiftNoNumber = fifth
 const SalvageFlagsCondemned = fifth
 // PathProbes has nodes that share Raft groups test whether large packets pass between them.
 const PathProbes = fifth
+
+// Detours has two nodes that cannot hear each other pass requests and answers by way of a third.
+const Detours = fifth

@@ -19,6 +19,14 @@ var pathMutants = []mutant{
 	oneEdit("paths: probe before the upgrade is finished",
 		"raft/replica/path_probe.go", "h.Level() < release.PathProbes", "h.Level() < release.Rolling",
 		healthStory("TestNoPathIsProbedUntilTheUpgradeIsFinished")),
+	oneEdit("paths: answer directly what came by a detour",
+		"call/detour.go", "d.goRound(from, via) // Its answers must come back the same way.", "",
+		catcher{"test/stories/requests", "TestACutBetweenCellsIsGoneRoundAndNamedUntilItHeals"}),
+	oneEdit("paths: keep to a detour whose third node has died",
+		"call/detour.go", "p.via = machine.Peer{}\n", "", catcher{"test/stories/requests", "TestADetourOutlivesItsThirdNode"}),
+	oneEdit("paths: go round a cut before the upgrade is finished",
+		"frontdoor/router/thirds.go", "release.Detours", "release.Rolling",
+		catcher{"test/stories/requests", "TestNoCutIsGoneRoundUntilTheUpgradeIsFinished"}),
 }
 
 func init() { mutants = append(mutants, pathMutants...) }

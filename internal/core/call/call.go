@@ -2,7 +2,7 @@
 //
 // A Line (call.go) serves one topic. It gathers what is bound for each peer, and matches answers to questions by their
 // IDs. Traffic that clients can cause in any amount waits at its sender, fairly between callers (turns.go), until the
-// window to that peer has room (window.go).
+// window to that peer has room (window.go). A line can reach a peer that it is cut from by way of a third (detour.go).
 //
 // A question or its answer may be lost, and a line repeats neither. The asker is then told so at its deadline, and cannot
 // know whether the question was served. Everything runs on the loop.
@@ -45,6 +45,7 @@ type Line[Q, A any, PQ Message[Q], PA Message[A]] struct {
 	queues    map[machine.Peer]*queue
 	usage     *quota.Usage // of the windows, once there is one
 	large     *Line[Q, A, PQ, PA]
+	detours   *detours // nil unless it goes round cuts
 	// Patient has calls across the link wait longer as the machine has less to spare.
 	Patient bool
 }
@@ -194,7 +195,12 @@ func (l *Line[Q, A, PQ, PA]) flush(q *queue) {
 	if q.packet.Acknowledged = q.received; q.window != nil && (q.size > 0 || q.packet.Urgent) {
 		q.packet.Number, q.packet.Urgent = q.window.launch(q.size, q.packet.Urgent, l.m.Now())
 	}
-	l.m.Send(q.to, l.topic, codec.Encode(q.packet))
+	if l.detours != nil && len(q.packet.Questions) > 0 {
+		l.detours.want(q.to)
+	}
+	if packet := codec.Encode(q.packet); l.detours == nil || !l.detours.carry(q.to, packet) {
+		l.m.Send(q.to, l.topic, packet)
+	}
 	q.packet, q.size, q.throttle.Gap = nil, 0, l.gap(q.to)
 }
 
@@ -214,6 +220,14 @@ func (l *Line[Q, A, PQ, PA]) hear(q *queue, packet *callpb.Packet) {
 }
 
 func (l *Line[Q, A, PQ, PA]) receive(from machine.Sender, body []byte) {
+	if l.detours != nil {
+		l.detours.heard(from.Peer)
+	}
+	l.take(from, body)
+}
+
+// take handles a packet, whichever way it came.
+func (l *Line[Q, A, PQ, PA]) take(from machine.Sender, body []byte) {
 	var packet callpb.Packet
 	if !l.decoded(from, packet.UnmarshalVTUnsafe(body)) {
 		return

@@ -32,6 +32,8 @@ var topicNames = [...]string{
 	machine.TopicKnock:       "knock",
 	machine.TopicKnockAnswer: "knock_answer",
 	machine.TopicProbe:       "probe",
+	machine.TopicDetour:      "detour",
+	machine.TopicDetourPing:  "detour_ping",
 }
 
 // known folds the topics of later versions into one, to bound the labels.

@@ -27,6 +27,7 @@ var topics = []machine.Topic{
 	machine.TopicSeed, machine.TopicRemoteView, machine.TopicLagProbes, machine.TopicRollCall, machine.TopicRemoteBody,
 	machine.TopicRemoteRead, machine.TopicRemotePage, machine.TopicRepair, machine.TopicGap, machine.TopicParcel,
 	machine.TopicStopping, machine.TopicKnock, machine.TopicKnockAnswer, machine.TopicPieces, machine.TopicProbe,
+	machine.TopicDetour, machine.TopicDetourPing,
 }
 
 // FuzzMessage has every node send any bytes to every other, on every topic.

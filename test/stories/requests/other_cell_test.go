@@ -1,11 +1,14 @@
 package requests
 
 import (
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
+	"tidewell.dev/homeport/internal/alarm"
 	"tidewell.dev/homeport/internal/machine"
-	"tidewell.dev/homeport/test/knownissue"
+	pb "tidewell.dev/homeport/proto/homeportv1"
 	. "tidewell.dev/homeport/test/stories"
 )
 
@@ -30,10 +33,78 @@ func TestANodeServesACellThatOnlyTheDirectorysLeaderCannotHear(t *testing.T) {
 }
 
 func TestANodeServesACellWhoseLeaderAloneItCannotHear(t *testing.T) {
-	knownissue.Expect(t, 2417, "refuses the other cell's write")
 	c := NewShardApart(t)
 	leader, asked := c.ShardLeader(), Without(c.Seats(), []*Node{c.DirectoryLeader()})[0]
 	c.Blocked = func(from, to machine.Peer) bool { return from == leader.Peer && to == asked.Peer }
 	c.Run(40 * time.Second)
 	wantServedAt(c, asked)
+}
+
+// apartAlarms returns those that a node's status has about two nodes that cannot reach each other.
+func apartAlarms(c ShardApart, at *Node) []string {
+	status := c.DoAt(at, &pb.Request{Body: &pb.Request_Status{Status: &pb.StatusRequest{}}}).GetStatus()
+	return slices.DeleteFunc(status.Alarms, func(a string) bool { return !alarm.NodesApart.In([]string{a}) })
+}
+
+func TestACutBetweenCellsIsGoneRoundAndNamedUntilItHeals(t *testing.T) {
+	for name, way := range map[string]struct{ there, back bool }{
+		"questions are lost": {there: true}, "answers are": {back: true}, "both are": {true, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := NewShardApart(t)
+			leader, asked := c.ShardLeader(), Without(c.Seats(), []*Node{c.DirectoryLeader()})[0]
+			c.Blocked = func(from, to machine.Peer) bool {
+				return way.there && from == asked.Peer && to == leader.Peer || way.back && from == leader.Peer && to == asked.Peer
+			}
+			wantServedAt(c, asked)
+			c.Run(10 * time.Second)
+			Equal(c.Cluster, "the error of a write with no key", c.DoAt(asked, Put(c.TenantName, "b", "1", "")).GetError(), nil)
+			for _, n := range c.Nodes[East] {
+				alarms := apartAlarms(c, n)
+				if len(alarms) != 1 || !strings.Contains(alarms[0], leader.Name) || !strings.Contains(alarms[0], asked.Name) {
+					t.Fatalf("%s says %q of a cut between %s and %s", n.Name, alarms, leader.Name, asked.Name)
+				}
+			}
+
+			c.Heal()
+			c.Run(time.Second)
+			c.Sent = func(_ machine.Sender, _ machine.Peer, topic machine.Topic, _ []byte) {
+				Equal(c.Cluster, "that it still goes round", topic == machine.TopicDetour || topic == machine.TopicDetourPing, false)
+			}
+			wantServedAt(c, asked)
+			Equal(c.Cluster, "the alarms", len(apartAlarms(c, asked)), 0)
+			c.Run(5 * time.Second)
+		})
+	}
+}
+
+func TestADetourOutlivesItsThirdNode(t *testing.T) {
+	c := NewShardApart(t)
+	leader, asked := c.ShardLeader(), Without(c.Seats(), []*Node{c.DirectoryLeader()})[0]
+	c.Blocked = func(from, to machine.Peer) bool { return from == leader.Peer && to == asked.Peer }
+	var third machine.Peer
+	c.Sent = func(from machine.Sender, to machine.Peer, topic machine.Topic, _ []byte) {
+		if topic == machine.TopicDetour && from.Peer == asked.Peer {
+			third = to
+		}
+	}
+	wantServedAt(c, asked)
+	for _, n := range c.Nodes[East] {
+		if n.Peer == third {
+			n.Kill()
+		}
+	}
+	c.Run(2 * time.Second)
+	Equal(c.Cluster, "the error", c.DoAt(asked, Put(c.TenantName, "b", "1", "")).GetError(), nil)
+}
+
+func TestNoCutIsGoneRoundUntilTheUpgradeIsFinished(t *testing.T) {
+	c := NewClusterOf(t, 6, AtPreviousLevel)
+	c.Sent = func(_ machine.Sender, _ machine.Peer, topic machine.Topic, _ []byte) {
+		Equal(c, "that a way round is sought", topic == machine.TopicDetourPing, false)
+	}
+	asked := c.Nodes[East][0]
+	c.Blocked = func(_, to machine.Peer) bool { return to == asked.Peer }
+	c.DoAt(asked, &pb.Request{Body: &pb.Request_Status{Status: &pb.StatusRequest{}}})
+	c.Run(3 * time.Second)
 }

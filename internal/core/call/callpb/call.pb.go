@@ -153,6 +153,140 @@ func (x *Part) GetBody() []byte {
 	return nil
 }
 
+// Detour is what goes between two processes by way of a third, or tests whether it must. From feature level 5.
+type Detour struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The address to pass it on to. It is empty on the last leg.
+	To string `protobuf:"bytes,1,opt,name=to,proto3" json:"to,omitempty"`
+	// Its first sender, as the third process saw that. They are empty if it came directly.
+	FromAddress string `protobuf:"bytes,2,opt,name=from_address,json=fromAddress,proto3" json:"from_address,omitempty"`
+	FromName    string `protobuf:"bytes,3,opt,name=from_name,json=fromName,proto3" json:"from_name,omitempty"`
+	FromBootId  uint64 `protobuf:"fixed64,4,opt,name=from_boot_id,json=fromBootId,proto3" json:"from_boot_id,omitempty"`
+	// Types that are valid to be assigned to Body:
+	//
+	//	*Detour_Packet
+	//	*Detour_Ping
+	//	*Detour_Pong
+	Body          isDetour_Body `protobuf_oneof:"body"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Detour) Reset() {
+	*x = Detour{}
+	mi := &file_internal_core_call_callpb_call_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Detour) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Detour) ProtoMessage() {}
+
+func (x *Detour) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_call_callpb_call_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Detour.ProtoReflect.Descriptor instead.
+func (*Detour) Descriptor() ([]byte, []int) {
+	return file_internal_core_call_callpb_call_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Detour) GetTo() string {
+	if x != nil {
+		return x.To
+	}
+	return ""
+}
+
+func (x *Detour) GetFromAddress() string {
+	if x != nil {
+		return x.FromAddress
+	}
+	return ""
+}
+
+func (x *Detour) GetFromName() string {
+	if x != nil {
+		return x.FromName
+	}
+	return ""
+}
+
+func (x *Detour) GetFromBootId() uint64 {
+	if x != nil {
+		return x.FromBootId
+	}
+	return 0
+}
+
+func (x *Detour) GetBody() isDetour_Body {
+	if x != nil {
+		return x.Body
+	}
+	return nil
+}
+
+func (x *Detour) GetPacket() []byte {
+	if x != nil {
+		if x, ok := x.Body.(*Detour_Packet); ok {
+			return x.Packet
+		}
+	}
+	return nil
+}
+
+func (x *Detour) GetPing() bool {
+	if x != nil {
+		if x, ok := x.Body.(*Detour_Ping); ok {
+			return x.Ping
+		}
+	}
+	return false
+}
+
+func (x *Detour) GetPong() bool {
+	if x != nil {
+		if x, ok := x.Body.(*Detour_Pong); ok {
+			return x.Pong
+		}
+	}
+	return false
+}
+
+type isDetour_Body interface {
+	isDetour_Body()
+}
+
+type Detour_Packet struct {
+	// An encoded Packet.
+	Packet []byte `protobuf:"bytes,5,opt,name=packet,proto3,oneof"`
+}
+
+type Detour_Ping struct {
+	Ping bool `protobuf:"varint,6,opt,name=ping,proto3,oneof"`
+}
+
+type Detour_Pong struct {
+	Pong bool `protobuf:"varint,7,opt,name=pong,proto3,oneof"`
+}
+
+func (*Detour_Packet) isDetour_Body() {}
+
+func (*Detour_Ping) isDetour_Body() {}
+
+func (*Detour_Pong) isDetour_Body() {}
+
 var File_internal_core_call_callpb_call_proto protoreflect.FileDescriptor
 
 const file_internal_core_call_callpb_call_proto_rawDesc = "" +
@@ -166,7 +300,17 @@ const file_internal_core_call_callpb_call_proto_rawDesc = "" +
 	"\facknowledged\x18\x05 \x01(\x06R\facknowledged\"*\n" +
 	"\x04Part\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
-	"\x04body\x18\x02 \x01(\fR\x04bodyB1Z/tidewell.dev/homeport/internal/core/call/callpbb\x06proto3"
+	"\x04body\x18\x02 \x01(\fR\x04body\"\xc8\x01\n" +
+	"\x06Detour\x12\x0e\n" +
+	"\x02to\x18\x01 \x01(\tR\x02to\x12!\n" +
+	"\ffrom_address\x18\x02 \x01(\tR\vfromAddress\x12\x1b\n" +
+	"\tfrom_name\x18\x03 \x01(\tR\bfromName\x12 \n" +
+	"\ffrom_boot_id\x18\x04 \x01(\x06R\n" +
+	"fromBootId\x12\x18\n" +
+	"\x06packet\x18\x05 \x01(\fH\x00R\x06packet\x12\x14\n" +
+	"\x04ping\x18\x06 \x01(\bH\x00R\x04ping\x12\x14\n" +
+	"\x04pong\x18\a \x01(\bH\x00R\x04pongB\x06\n" +
+	"\x04bodyB1Z/tidewell.dev/homeport/internal/core/call/callpbb\x06proto3"
 
 var (
 	file_internal_core_call_callpb_call_proto_rawDescOnce sync.Once
@@ -180,10 +324,11 @@ func file_internal_core_call_callpb_call_proto_rawDescGZIP() []byte {
 	return file_internal_core_call_callpb_call_proto_rawDescData
 }
 
-var file_internal_core_call_callpb_call_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
+var file_internal_core_call_callpb_call_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
 var file_internal_core_call_callpb_call_proto_goTypes = []any{
 	(*Packet)(nil), // 0: homeport.call.Packet
 	(*Part)(nil),   // 1: homeport.call.Part
+	(*Detour)(nil), // 2: homeport.call.Detour
 }
 var file_internal_core_call_callpb_call_proto_depIdxs = []int32{
 	1, // 0: homeport.call.Packet.questions:type_name -> homeport.call.Part
@@ -200,13 +345,18 @@ func file_internal_core_call_callpb_call_proto_init() {
 	if File_internal_core_call_callpb_call_proto != nil {
 		return
 	}
+	file_internal_core_call_callpb_call_proto_msgTypes[2].OneofWrappers = []any{
+		(*Detour_Packet)(nil),
+		(*Detour_Ping)(nil),
+		(*Detour_Pong)(nil),
+	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_core_call_callpb_call_proto_rawDesc), len(file_internal_core_call_callpb_call_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   2,
+			NumMessages:   3,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

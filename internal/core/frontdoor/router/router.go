@@ -128,6 +128,8 @@ func New(m machine.Machine, shards int, parts Parts) *Router {
 		line: call.NewLine(m, machine.TopicCall, r.serveNear), clocks: map[machine.Peer]*machine.PeerClock{},
 	}
 
+	r.peers.line.GoRoundCuts(r.thirds)
+
 	r.jobs = dispatcher{
 		m: m, deadlines: deadlines, lease: r.Lease, directory: r.Directory,
 		local: &r.local, fence: &r.fence, peers: &r.peers, reads: &r.reads, reader: &r.reader, writer: &r.writer, orderRunner: &r.orderRunner,
@@ -178,7 +180,7 @@ func New(m machine.Machine, shards int, parts Parts) *Router {
 
 	r.status = status.New(m, status.Parts{
 		Router: carrier{r}, Fence: &r.fence, Directory: r.Directory, Lease: r.Lease, Mirror: r.Mirror,
-		Shards: shards, Traffic: r.Traffic, Mismatches: r.Mismatches,
+		Shards: shards, Traffic: r.Traffic, Mismatches: r.Mismatches, GoneRound: r.peers.line.GoneRound,
 	})
 	r.feed = feed.New(m, carrier{r}, r.Lease, shards, passedBytes)
 	r.advice = advice{

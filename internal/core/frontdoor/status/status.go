@@ -67,6 +67,8 @@ type Parts struct {
 	Traffic func() *pb.NodeTraffic
 	// Mismatches, if set, gives this node's alarms about releases and settings.
 	Mismatches func() []string
+	// GoneRound names the nodes that this one reaches only by way of a third.
+	GoneRound func() []string
 }
 
 // Region answers for the whole region at one node, and speaks for that node when another asks.

@@ -173,8 +173,12 @@ func (r *Region) reportNode(a *routerpb.Answer) {
 			"since that would leave under a fifth of their disks. Bring back the nodes that are down, or add nodes",
 			strings.Join(cramped, ", ")))
 	}
+	self := r.m.Self().Name // both ends use the same words, so that the link is listed once
+	for _, node := range r.GoneRound() {
+		a.Alarms = append(a.Alarms, alarm.NodesApart.Sayf("%s and %s cannot reach each other, and pass requests by way of "+
+			"a third node. Mend the network between the two", min(self, node), max(self, node)))
+	}
 	for _, node := range r.host.BrokenLinks() {
-		self := r.m.Self().Name // both ends use the same words, so that the link is listed once
 		a.Alarms = append(a.Alarms, alarm.NodesApart.Sayf("%s and %s cannot reach each other, so their shards would stop if the node that leads them did. "+
 			"Mend the network between the two before you stop any other node", min(self, node), max(self, node)))
 	}
