@@ -3975,7 +3975,7 @@ type Wait struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// "not_founded", "region_unconfirmed", "shard_unconfirmed", "both_forgot", "predecessor_may_run", "forked",
 	// "voters_missing", "takeover_held_back", "credentials_frozen", "damaged", "lease_lapsed", "witness_awaited",
-	// "rival_founding", "founders_missing", "node_needed" or "tokens_refused".
+	// "rival_founding", "founders_missing", "node_needed", "disks_hang" or "tokens_refused".
 	Code string `protobuf:"bytes,1,opt,name=code,proto3" json:"code,omitempty"`
 	// Unset if it is the region's directory that waits.
 	Shard *uint32 `protobuf:"varint,2,opt,name=shard,proto3,oneof" json:"shard,omitempty"`

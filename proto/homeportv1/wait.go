@@ -14,6 +14,8 @@ const (
 	// WaitNodeNeeded says that a group elects no leader until a silent node is started, or one that runs can compare logs.
 	// No word stands in for that.
 	WaitNodeNeeded = "node_needed"
+	// WaitDisksHang says that the shard can commit nothing without a node that runs, and whose disk has stopped.
+	WaitDisksHang = "disks_hang"
 	// WaitRegionUnconfirmed says that the region may have forgotten or missed something, and the other does not answer.
 	WaitRegionUnconfirmed = "region_unconfirmed"
 	// WaitShardUnconfirmed says the same of one shard.

@@ -5,7 +5,7 @@ var (
 	whoIsNarrow  = healthStory("TestWhoIsNamedForLosingLargePackets")
 )
 
-// pathMutants are in what nodes do about a bad path between them.
+// pathMutants are in what nodes do about a bad path between them, or disks that hang.
 var pathMutants = []mutant{
 	oneEdit("paths: dial a stuck path with large packets again",
 		"../machine/process/route.go", "return smallPacketDialer", "return net.Dialer{}", smallPackets),
@@ -27,6 +27,12 @@ var pathMutants = []mutant{
 	oneEdit("paths: go round a cut before the upgrade is finished",
 		"frontdoor/router/thirds.go", "release.Detours", "release.Rolling",
 		catcher{"test/stories/requests", "TestNoCutIsGoneRoundUntilTheUpgradeIsFinished"}),
+	oneEdit("hung disks: take over for one",
+		"raft/replica/hung_disks.go", " || 2*len(working) > len(voters)", "",
+		healthStory("TestOneHungDiskOrAHangThatHasEndedCallsForNoTakeover")),
+	oneEdit("hung disks: call their shards writable",
+		"../operate/recovery/statuses.go", " || s.lists(region, pb.WaitDisksHang)", "",
+		healthStory("TestWithNoWitnessRecoverAsksForARegionWhoseDisksHangToBeStopped")),
 }
 
 func init() { mutants = append(mutants, pathMutants...) }

@@ -180,14 +180,19 @@ func (c *Cluster) RecoverKeeping(keep pb.Region) []recovery.Assumption {
 // starts each on an empty disk when it is asked for.
 func (c *Cluster) RecoverByStarting(dead ...*Node) {
 	c.Helper()
-	assumed, err := c.runRecover(0, func(wait *pb.Wait) {
+	c.RecoverAsTold(func(wait *pb.Wait) {
 		if i := slices.IndexFunc(dead, func(n *Node) bool { return strings.Contains(wait.Detail, n.Name) }); i >= 0 {
 			c.StartNode(East, dead[i], memfs.NewCrashable())
 			dead = slices.Delete(dead, i, i+1)
 		}
 	})
-	c.demandRecovered(assumed, err)
 	Equal(c, "the nodes that were never asked for", len(dead), 0)
+}
+
+// RecoverAsTold demands that one run succeeds, while the operator sees to each node that it asks for.
+func (c *Cluster) RecoverAsTold(seeTo func(*pb.Wait)) {
+	c.Helper()
+	c.demandRecovered(c.runRecover(0, seeTo))
 }
 
 func (c *Cluster) demandRecovered(assumed []recovery.Assumption, err error) {

@@ -127,6 +127,7 @@ var explainedBy = map[alarm.Code]Faults{
 	pb.WaitPredecessorMayRun: forgetting,
 	pb.WaitVotersMissing:     away,
 	pb.WaitNodeNeeded:        away,
+	pb.WaitDisksHang:         silence,
 	pb.WaitWitnessAwaited:    forgetting,
 	pb.WaitCredentialsFrozen: forgetting,
 	pb.WaitTakeoverHeldBack:  forgetting | Word,

@@ -112,14 +112,17 @@ func (r *Run) Next(statuses Statuses, elapsed time.Duration) (step *Step, done b
 	}
 }
 
-// NodesNeeded returns the waits that only the start of a missing node can end: those for which there is no word, and
-// those that have outlasted theirs. Tell the operator of each, and go on: the run continues once the node is up.
+// NodesNeeded returns the waits that end only once a node is started, mended or stopped: those for which there is no
+// word, and those that have outlasted theirs. Tell the operator of each, and go on: the run continues after that.
 func (r *Run) NodesNeeded(statuses Statuses, elapsed time.Duration) (waits []*pb.Wait) {
 	for _, region := range statuses.answering() {
 		spared, given := r.firstGiven[planner{Statuses: statuses}.spareVoters(region).Does]
 		inVain := given && elapsed-spared >= takesEffect
 		for _, wait := range statuses[region].Waits {
 			noWord := wait.Code == pb.WaitNodeNeeded || wait.Code == pb.WaitFoundersMissing
+			if wait.Code == pb.WaitDisksHang {
+				noWord = !statuses.deposed(region) && !planner{Statuses: statuses}.mustRelieve(region.Other())
+			}
 			if noWord || inVain && wait.Code == pb.WaitVotersMissing {
 				waits = append(waits, wait)
 			}

@@ -77,7 +77,7 @@ func (s Statuses) ShardsWritable() bool {
 		return false
 	}
 	for _, region := range writers {
-		if len(s[region].Shards) != int(s[region].ShardCount) {
+		if len(s[region].Shards) != int(s[region].ShardCount) || s.lists(region, pb.WaitDisksHang) {
 			return false
 		}
 		for _, shard := range s[region].Shards {

@@ -255,12 +255,14 @@ func (p planner) goOnUnconfirmed(region pb.Region) Step {
 	})
 }
 
-// mustRelieve reports whether the other region has shards whose machines are gone, and this one could serve their
-// tenants.
+// mustRelieve reports whether the other region has shards whose machines are gone or whose disks hang, and this one
+// could serve their tenants.
 func (p planner) mustRelieve(region pb.Region) bool {
 	own, other := p.Statuses[region], p.Statuses[region.Other()]
 	crippled := other.GetShardsSilent() > 0 && len(other.GetNodesSilent()) > 1
-	return crippled && own.ShardsSilent == 0 && own.Witness == "up" && !own.Deposed.Valid()
+	crippled = crippled || p.lists(region.Other(), pb.WaitDisksHang)
+	able := own.GetShardsSilent() == 0 && !p.lists(region, pb.WaitDisksHang)
+	return crippled && able && own.GetWitness() == "up" && !own.GetDeposed().Valid()
 }
 
 func (p planner) takeOverByVote(region pb.Region) Step {

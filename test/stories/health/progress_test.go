@@ -11,11 +11,9 @@ import (
 
 	"tidewell.dev/homeport/internal/alarm"
 	"tidewell.dev/homeport/internal/core"
-	"tidewell.dev/homeport/internal/core/raft/replica"
 	"tidewell.dev/homeport/internal/machine"
 	"tidewell.dev/homeport/internal/machine/sim"
 	pb "tidewell.dev/homeport/proto/homeportv1"
-	"tidewell.dev/homeport/test/knownissue"
 	. "tidewell.dev/homeport/test/stories"
 )
 
@@ -346,16 +344,4 @@ func TestALeaderThatLosesLargePacketsCommitsWithItsOnlyFollower(t *testing.T) {
 	if acknowledged := writeLarge(c, follower, 15*time.Second); acknowledged < 300 {
 		t.Errorf("%d of 300 writes were acknowledged", acknowledged)
 	}
-}
-
-func TestACellThatCanCommitNothingIsTakenOver(t *testing.T) {
-	knownissue.Expect(t, 2471, "the owner is .*EAST")
-	c := NewClusterOf(t, 6)
-	tenant := TenantApartFrom(c, East, NodesHolding(c, East, replica.DirectoryGroup))
-	c.Create(tenant, East)
-	for _, n := range NodesHolding(c, East, replica.GroupID(pb.ShardOf(tenant, c.Config.Shards))) {
-		n.Machine.HangDisk()
-	}
-	c.Run(30 * time.Second)
-	Equal(c, "the owner", c.Tenant(West, tenant).GetOwner(), West)
 }

@@ -52,6 +52,13 @@ func (r *Region) waits() []*pb.Wait {
 		}
 		waits = append(waits, wait)
 	}
+	for _, voter := range r.host.HungVoters() {
+		waits = append(waits, &pb.Wait{
+			Code: pb.WaitDisksHang, Shard: new(uint32(voter.Group)),
+			Detail: fmt.Sprintf("shards commit nothing, because the disk of %s hangs. Mend it. For %s to take over "+
+				"with no vote of the witness, all nodes of %s must be stopped", voter.Node, other, here),
+		})
+	}
 	return append(waits, r.Mirror.Waits()...)
 }
 
