@@ -40,7 +40,7 @@ func TestAPathThatLosesLargePacketsIsUsedWithSmallOnes(t *testing.T) {
 	t.Parallel()
 	for topic, fallsBack := range map[machine.Topic]bool{machine.TopicRaft: true, machine.TopicProbe: false} {
 		a, b := start(t, "east-0", machine.East), start(t, "east-1", machine.East)
-		dropPacketsOver(t, b.transport.config.Listener, 1500)
+		dropPacketsOver(t, b.config.Listener, 1500)
 		a.reach(t, b, topic)
 		route := a.route(routeKey{b.self.Peer, topic.Lane()})
 		first := route.current()
@@ -66,7 +66,7 @@ func TestAPathThatLosesLargePacketsIsUsedWithSmallOnes(t *testing.T) {
 func TestPacketsStayLargeAfterACut(t *testing.T) {
 	t.Parallel()
 	a, b := start(t, "east-0", machine.East), start(t, "east-1", machine.East)
-	listener := b.transport.config.Listener
+	listener := b.config.Listener
 	dropPacketsOver(t, listener, 1500)
 	a.reach(t, b, machine.TopicRaft)
 	route := a.route(routeKey{b.self.Peer, machine.LaneData})
