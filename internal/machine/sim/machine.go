@@ -35,6 +35,7 @@ type Machine struct {
 	log       *slog.Logger
 	handlers  map[machine.Topic]func(machine.Sender, []byte)
 	arrivals  map[connection]time.Duration
+	delays    map[*Machine]time.Duration // of the last message to each
 	dead      bool
 	paused    bool
 	throttled bool
@@ -72,6 +73,7 @@ func (w *World) Start(name string, at machine.Peer, drift float64) *Machine {
 		rate:        1 + drift,
 		handlers:    map[machine.Topic]func(machine.Sender, []byte){},
 		arrivals:    map[connection]time.Duration{},
+		delays:      map[*Machine]time.Duration{},
 	}
 	m.log = w.Log().With("node", name)
 	if !w.Calendar.IsZero() {
@@ -243,13 +245,22 @@ func (m *Machine) deliver(target *Machine, topic machine.Topic, body []byte) {
 	}
 	c := connection{target, topic.Lane()}
 	begins := max(m.arrivals[c], w.now)
-	m.arrivals[c] = max(m.arrivals[c], w.now+w.Delay(m.self.Peer, target.self.Peer))
+	m.arrivals[c] = max(m.arrivals[c], w.now+m.delay(target, topic))
 	notices := topic.Notices(len(body))
 	gap := (m.arrivals[c] - begins) / time.Duration(notices+1)
 	for i := range notices {
 		m.arrive(target, begins+time.Duration(i+1)*gap, machine.TopicArriving, nil)
 	}
 	m.arrive(target, m.arrivals[c], topic, body)
+}
+
+// delay returns how long a message takes. One that only tests a path takes as long as the last other did, and draws
+// nothing. So such tests change a seed's run only by what they find.
+func (m *Machine) delay(target *Machine, topic machine.Topic) time.Duration {
+	if topic != machine.TopicProbe && topic != machine.TopicDetourPing {
+		m.delays[target] = m.world.Delay(m.self.Peer, target.self.Peer)
+	}
+	return m.delays[target]
 }
 
 func (m *Machine) arrive(target *Machine, at time.Duration, topic machine.Topic, body []byte) {

@@ -153,7 +153,7 @@ func (h *Host) situation() health.Situation {
 			c := g.elector.candidateOn(p)
 			able := p.Up() && !c.Unable
 			s.Peers = append(s.Peers, health.Peer{
-				Report: p.report, Able: able, Slow: c.Slow, HeldUp: p.heldUp, LosesLarge: p.probed.lost,
+				Report: p.report, Able: able, Slow: c.Slow, HeldUp: p.heldUp, LosesLarge: p.probe.lost,
 			})
 			p.heldUp = 0
 		}
@@ -171,7 +171,7 @@ func (p *peer) tellHealth(heartbeat *replicapb.NodeHeartbeat) {
 	heartbeat.Waits.SpareCores = float32(p.host.ownSpareCores())
 	heartbeat.Waits.Withheld = float32(report.Withheld)
 	heartbeat.Waits.PassesLarge = slices.ContainsFunc(p.host.peerList, func(other *peer) bool {
-		return other.probed.passed
+		return other.probe.passed
 	})
 	for _, w := range report.Waits {
 		heartbeat.Waits.ShortestUs = append(heartbeat.Waits.ShortestUs, uint64(w.Shortest.Microseconds()))

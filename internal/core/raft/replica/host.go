@@ -147,7 +147,6 @@ type Host struct {
 	rollCalls  *call.Line[replicapb.RollCall, replicapb.RollAnswer, *replicapb.RollCall, *replicapb.RollAnswer]
 	repairs    *call.Line[replicapb.RepairRequest, replicapb.RepairReply, *replicapb.RepairRequest, *replicapb.RepairReply]
 	gaps       *call.Line[replicapb.GapRequest, replicapb.GapReply, *replicapb.GapRequest, *replicapb.GapReply]
-	probes     *call.Line[replicapb.Probe, replicapb.Probe, *replicapb.Probe, *replicapb.Probe]
 	repaired   uint64
 
 	unfiled      map[GroupID][]string // the files of writes that were set aside, oldest first
@@ -219,10 +218,10 @@ func Open(m machine.Machine, c Config) (*Host, error) {
 	m.Handle(machine.TopicLeaseRaft, h.unlessClosed(h.receiveBatch))
 	m.Handle(machine.TopicHeartbeat, h.unlessClosed(h.peerSet.Receive))
 	m.Handle(machine.TopicSnapshot, h.unlessClosed(h.receiveTransfer))
+	m.Handle(machine.TopicProbe, h.unlessClosed(h.receiveProbe))
 	h.rollCalls = call.NewLine(m, machine.TopicRollCall, h.answerRoll)
 	h.repairs = call.NewLine(m, machine.TopicRepair, h.answerRepair)
 	h.gaps = call.NewLine(m, machine.TopicGap, h.answerGap)
-	h.probes = call.NewLine(m, machine.TopicProbe, answerProbe)
 	h.probeDisk()
 	machine.Every(m, tick, h.tick)
 	return h, nil

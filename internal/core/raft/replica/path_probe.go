@@ -1,9 +1,9 @@
 package replica
 
 import (
+	"bytes"
 	"time"
 
-	"tidewell.dev/homeport/internal/core/raft/replica/replicapb"
 	"tidewell.dev/homeport/internal/machine"
 	"tidewell.dev/homeport/internal/release"
 )
@@ -15,15 +15,22 @@ import (
 const (
 	// probeBytes fills a jumbo frame.
 	probeBytes = 9000
-	probeWait  = time.Second
 	// heardDuringProbe is how lately a peer must have been heard, for its silence to be the fault of the probe's size.
-	heardDuringProbe = probeWait / 3
+	heardDuringProbe = time.Second / 3
 )
 
-var probe = &replicapb.Probe{Padding: make([]byte, probeBytes)}
+var (
+	probeQuestion = bytes.Repeat([]byte("?"), probeBytes)
+	probeAnswer   = bytes.Repeat([]byte("!"), probeBytes)
+)
 
-// probeResult is what became of a peer's last probe. Both are false if nothing can be told from it.
-type probeResult struct{ passed, lost bool }
+// pathProbe is the probes of one peer.
+type pathProbe struct {
+	// asked and answered are of the one that is under way.
+	asked, answered bool
+	// passed and lost are of the one before. Both are false if nothing can be told from it.
+	passed, lost bool
+}
 
 // probePaths runs once a second.
 func (h *Host) probePaths() {
@@ -31,15 +38,20 @@ func (h *Host) probePaths() {
 		return
 	}
 	for _, p := range h.peerList {
-		if !p.InTouch() {
-			p.probed = probeResult{}
-			continue
+		smallPass := p.path.Prompt() && h.m.Now().Sub(p.HeartbeatAt()) < heardDuringProbe
+		last := p.probe
+		p.probe = pathProbe{asked: p.InTouch(), passed: last.answered, lost: last.asked && !last.answered && smallPass}
+		if p.probe.asked {
+			h.m.Send(p.Address(), machine.TopicProbe, probeQuestion)
 		}
-		h.probes.Ask(p.Address(), probe, h.m.Now().Add(probeWait), func(answer *replicapb.Probe) {
-			smallPass := p.path.Prompt() && h.m.Now().Sub(p.HeartbeatAt()) < heardDuringProbe
-			p.probed = probeResult{passed: answer != nil, lost: answer == nil && smallPass}
-		})
 	}
 }
 
-func answerProbe(_ machine.Sender, _ *replicapb.Probe, answer func(*replicapb.Probe)) { answer(probe) }
+func (h *Host) receiveProbe(from machine.Sender, body []byte) {
+	if bytes.Equal(body, probeQuestion) {
+		h.m.Send(from.Peer, machine.TopicProbe, probeAnswer)
+	} else if p := h.peers[raftID(from.Name)]; p != nil {
+		p.probe.answered = true
+		p.probe.lost = false
+	}
+}

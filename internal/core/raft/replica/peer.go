@@ -34,7 +34,7 @@ type peer struct {
 	// rollAnswer is this node's answer to the peer's roll calls, or nil if that must be worked out again.
 	rollAnswer *replicapb.RollAnswer
 	path       health.Path
-	probed     probeResult
+	probe      pathProbe
 	// transferFailed says that it has left a snapshot unanswered or refused it, since it last took a chunk.
 	transferFailed bool
 
