@@ -12,6 +12,8 @@
 
 **Second fix.** From level 4, a change of quota is acknowledged only once it is safe ([the decision](../decisions/safe-writes.md)). So a survivor either has the first attempt, or that was never acknowledged, and the retry is rightly the change. The first fix would then undo an acknowledged retry, so it is kept only for changes of the earlier level.
 
+**What stands.** Below level 4 the retry is still in force until the rejoin. At any level it is if an operator's takeover has undone a change that was acknowledged, and from level 4 it then stays ([2630](2630-a-retried-quota-undoes-a-later-one.md)). The marked test was deleted with the second fix, and is back: `TestTheRetryOfAStrandedQuotaUndoesNoLaterOneBeforeTheRejoin`.
+
 **Tests.** `TestARetryUndoesNoLaterQuotaHoweverTheRejoinGoes` tries every order of two retries and two new changes. `stranded_quota_test.go` has the stories. `TestTheRetryOfAnAcknowledgedQuotaUndoesNoLaterOneBeforeTheRejoin` and `TestTheRetryOfAQuotaThatWasNeverSafeStands` are for the second fix.
 
 **Found by** an independent audit of recorded requests, made by a model.

@@ -36,4 +36,6 @@ The checker had excused any unanswered call by any later possible loss. It now d
 So is an overruled write if the returning disk is too damaged to say which history it is of, if its entry was torn, or if the group has been through more than 32 terms since. In doubt we file, since a mistake the other way would drop an acknowledged write.
 That breaks no promise. Its client was never told that it had failed, it is not in force, its item says that the outcome is unknown, and nothing is written unless an operator forces it. Any bound on the terms would leave such a case, and the record of them is saved with every checkpoint.
 
+`TestAWriteThatWasNeverCommittedIsNotFiledAfterALossyRestart` and `TestAQuotaThatWasNeverCommittedIsNotMadeAfterALossyRestart` show it, and `promises.md` lists it among the runs that no machine can tell apart. In the first, the three disks have nothing that they could not have in `TestAWriteThatOnlyALossyRestartOverruledIsFiled`, whose write was acknowledged. A leader could sync a note of each commit before it answers, but that would add a sync to every write, and the note could be on the disk that is old.
+
 **Found by** an independent review of `cd3f5b49`.

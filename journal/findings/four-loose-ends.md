@@ -69,3 +69,5 @@ rival's own term as its majority, but its answers raise theirs to it. And we sus
 It can, but only while it holds no later write.
 
 **What remains.** The second loss is not listed if the rival's disk is lost before the report is committed, or if the group is no longer placed on that node. The first loss is listed in any case.
+
+(Later: neither can happen to a shard, since [a lease is given to a history](../decisions/a-lease-is-given-to-a-history.md). A rival acknowledges writes only under its directory's grant, so the loss is listed as the rival is retired, and not by its report. `TestTheLossOfARivalThatHasMovedAwayIsListed` demands that while the rival's disk is still away. Only directories still use the report, and they list no losses.)

@@ -8,6 +8,9 @@ var waysMutants = []mutant{
 	oneEdit("rescue a deleted tenant's quota from a returning disk",
 		"shard/salvage/decisions.go", "a.isOfCondemned(s)", "false",
 		catcher{deletionStories, "TestATenantThatIsCreatedAgainTakesNoQuotaOfADeletedOneFromAReturningDisk"}),
+	oneEdit("end a loss before the lapse that it stands for",
+		"shard/mirror/losses.go", "s.mirror.lease.DoubtedDowntime().GetToUnixMs()", "0",
+		catcher{"test/stories/copies", "TestALapseIsNotListedLateBecauseASlowCalendarDatedTheLossThatCoveredIt"}),
 }
 
 func init() { mutants = append(mutants, waysMutants...) }

@@ -130,3 +130,20 @@ func TestAShardListsTheLapsesOfBothRegions(t *testing.T) {
 		Equal(c.Cluster, "that a loss is listed for "+log, slices.ContainsFunc(c.Losses(region), isOfLog), true)
 	}
 }
+
+// The directory dates the end of the lapse, and the shard's leader that of the loss which covers it.
+func TestALapseIsNotListedLateBecauseASlowCalendarDatedTheLossThatCoveredIt(t *testing.T) {
+	c := WithAShardApart(NewClusterOf(t, 6, ManualFailover))
+	c.UseRightCalendar()
+	c.BlackOut(10*time.Second, East, West)
+	for _, n := range c.Machines[East] {
+		n.Machine.WallError -= time.Hour
+	}
+	c.Run(15 * time.Second)
+	c.Recover()
+	c.Converge()
+	listed := len(c.Losses(East))
+	c.RestartInTurn(East)
+	c.Converge()
+	Equal(c.Cluster, "the losses", len(c.Losses(East)), listed)
+}

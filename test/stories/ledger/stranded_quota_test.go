@@ -55,6 +55,16 @@ func TestTheRetryOfAStrandedQuotaDoesNotOutrankTheOneAfterIt(t *testing.T) {
 	})
 }
 
+func TestTheRetryOfAStrandedQuotaUndoesNoLaterOneBeforeTheRejoin(t *testing.T) {
+	InEachWay(t, func(t *testing.T) {
+		knownissue.Expect(t, 1141, "the quota after the retry is 100")
+		c := strandQuotas(t, KeyedQuota("first", 100))
+		c.Must(West, KeyedQuota("later", 7))
+		c.Do(West, KeyedQuota("first", 100))
+		Equal(c, "the quota after the retry", c.Tenant(West, "acme").GetMaxBytes(), 7)
+	})
+}
+
 func TestTheRetriesOfTwoStrandedQuotasDoNotOutrankAThird(t *testing.T) {
 	InEachWay(t, func(t *testing.T) {
 		expectTheRetryToStand(t)

@@ -13,6 +13,7 @@ import (
 	"tidewell.dev/homeport/internal/machine"
 	"tidewell.dev/homeport/internal/vfs/memfs"
 	pb "tidewell.dev/homeport/proto/homeportv1"
+	"tidewell.dev/homeport/test/knownissue"
 	. "tidewell.dev/homeport/test/stories"
 )
 
@@ -203,6 +204,45 @@ func TestAQuotaOnAReturningDiskIsSetAgain(t *testing.T) {
 }
 
 // The others elect a leader and write, which shows that the old leader's last entry was never committed. Only then do they list a possible loss.
+// restartOver has East lose power just as its leader has taken a request that no follower has. The others go on without
+// it. Every node then sees just what it would if a follower had had the request, and were back on an old disk.
+func restartOver(c *Cluster, request *pb.Request) {
+	leader, others := c.LeaderOf(East, "acme")
+	c.Blocked = func(from, to machine.Peer) bool { return (from == leader.Peer) != (to == leader.Peer) }
+	leader.Core.Submit("test", []*pb.Request{request}, func(*pb.Response) {})
+	c.Run(100 * time.Millisecond)
+	c.Kill(East)
+	c.Heal()
+	for _, n := range others {
+		c.PutBack(n, n.Disk)
+	}
+	c.Run(5 * time.Second)
+	c.Must(East, Vouch("disks"))
+	c.Run(20 * time.Second)
+	c.PutBack(leader, leader.Disk)
+	c.Run(30 * time.Second)
+}
+
+// TestAWriteThatOnlyALossyRestartOverruledIsFiled is the run that this one cannot be told from.
+func TestAWriteThatWasNeverCommittedIsNotFiledAfterALossyRestart(t *testing.T) {
+	knownissue.Stands(t, 21, "the ledger of east is never:open")
+	c := OneShard(t)
+	restartOver(c, Put("acme", "never", Scrambled("never"), ""))
+	c.WantLedger("")
+}
+
+// A survivor acknowledges a quota by itself, so West cannot tell either.
+func TestAQuotaThatWasNeverCommittedIsNotMadeAfterALossyRestart(t *testing.T) {
+	knownissue.Stands(t, 21, "the quota in east is 1073741824")
+	c := OneShard(t)
+	c.Kill(West)
+	c.Run(15 * time.Second)
+	restartOver(c, SetQuota("acme", new(uint64(1<<30))))
+	c.BringBack(West)
+	c.Run(30 * time.Second)
+	c.WantQuota("acme", 0)
+}
+
 func TestAWriteThatAnElectionOverruledIsNotFiled(t *testing.T) {
 	c := OneShard(t)
 	leader, others := c.LeaderOf(East, "acme")

@@ -144,6 +144,8 @@ func (s *stream) dated(record *shardpb.LossRecord) *shardpb.LossRecord {
 		age := s.m.Now().Sub(m.at)
 		window.FromUnixMs = now.Add(-age - age/50 - time.Millisecond).UnixMilli() // clocks drift by 1% each way
 	}
-	apply.EndWindow(window, now.UnixMilli())
+	// The loss stands for any lapse that the directory has dated by now. If it seemed to end first, by a slower calendar,
+	// the next leader would list that lapse after all.
+	apply.EndWindow(window, max(now.UnixMilli(), s.mirror.lease.DoubtedDowntime().GetToUnixMs()))
 	return record
 }
