@@ -643,3 +643,28 @@ func TestTwoLargeStepsGoAtOnceOnlyOnANodeWithNoClientsAndCoresToSpare(t *testing
 		}
 	}
 }
+
+// Idle cores widen a drain's window. The other region's entries wait behind that, and so do its `safe` and `both` writes.
+// The bound is the four windows that an idle core adds.
+func TestADrainOnIdleCoresHoldsUpTheOtherRegionsWritesForAMomentAtMost(t *testing.T) {
+	for _, round := range []time.Duration{3 * time.Millisecond, 20 * time.Millisecond, 40 * time.Millisecond} {
+		for _, idle := range []float64{0.5, 1, 2} {
+			n := newNode()
+			n.roundTrip, n.otherCores = round, 2-idle
+			drain, theirs := n.drain(), &traffic{}
+			machine.Every(n.m, 50*time.Millisecond, func() {
+				sent := n.world.Now()
+				n.Live.Begin(64)
+				n.work(64, func() {
+					n.Live.End(64, 0)
+					theirs.waits = append(theirs.waits, n.world.Now()-sent)
+				})
+			})
+			n.settle(drain, theirs)
+			if added := theirs.p99() - round*3/2; added > 160*time.Millisecond || drain.served() < capacity/8 {
+				t.Errorf("with rounds of %v and %.1f idle cores, it added %v to their writes, and drained %d a second",
+					round, idle, added, drain.served())
+			}
+		}
+	}
+}
