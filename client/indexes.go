@@ -23,6 +23,7 @@ func (c *Client) PutIndex(
 	request := &pb.PutIndexRequest{Tenant: tenant, Name: name, Definition: definition}
 	request.IdempotencyKey = pb.NilIfEmpty(key)
 	response, err := c.Do(ctx, &pb.Request{Body: &pb.Request_PutIndex{PutIndex: request}})
+	c.tokens.rememberChange(tenant, response.GetPutIndex().GetMade())
 	return response.GetPutIndex(), err
 }
 
@@ -79,7 +80,8 @@ func (c *Client) DeleteIndex(ctx context.Context, tenant, name string, options .
 		return err
 	}
 	request := &pb.DeleteIndexRequest{Tenant: tenant, Name: name, IdempotencyKey: pb.NilIfEmpty(key)}
-	_, err = c.Do(ctx, &pb.Request{Body: &pb.Request_DeleteIndex{DeleteIndex: request}})
+	response, err := c.Do(ctx, &pb.Request{Body: &pb.Request_DeleteIndex{DeleteIndex: request}})
+	c.tokens.rememberChange(tenant, response.GetDone().GetMade())
 	return err
 }
 

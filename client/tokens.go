@@ -52,12 +52,26 @@ func (t *tokens) remember(tenant string, saved *pb.CommitResponse) {
 	t.add(tenant, write{token: saved.GetToken(), epoch: saved.GetEpoch(), span: saved.GetSpan(), seq: saved.GetSeq()})
 }
 
-func (t *tokens) add(tenant string, w write) {
-	if slices.ContainsFunc(t.written[tenant], func(kept write) bool { return kept.standsFor(w) }) {
+// rememberChange takes the place of a change of an index, or nil. Those that lie between the same two writes have the same
+// numbers, and the later one stands for the earlier.
+func (t *tokens) rememberChange(tenant string, made *pb.CommitResponse) {
+	if made == nil {
 		return
 	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.keep(tenant, write{token: made.Token, epoch: made.Epoch, seq: made.Seq})
+}
+
+func (t *tokens) add(tenant string, w write) {
+	if !slices.ContainsFunc(t.written[tenant], func(kept write) bool { return kept.standsFor(w) }) {
+		t.keep(tenant, w)
+	}
+}
+
+func (t *tokens) keep(tenant string, w write) {
 	writes := append(slices.DeleteFunc(slices.Clone(t.written[tenant]), w.standsFor), w)
-	slices.SortFunc(writes, func(a, b write) int { return cmp.Or(cmp.Compare(a.epoch, b.epoch), cmp.Compare(a.seq, b.seq)) })
+	slices.SortStableFunc(writes, func(a, b write) int { return cmp.Or(cmp.Compare(a.epoch, b.epoch), cmp.Compare(a.seq, b.seq)) })
 	if t.written == nil {
 		t.written = map[string][]write{}
 	}

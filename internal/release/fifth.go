@@ -49,3 +49,6 @@ const PathProbes = fifth
 
 // Detours has two nodes that cannot hear each other pass requests and answers by way of a third.
 const Detours = fifth
+
+// NumbersPassEachBreak raises a tenant's shift for each takeover and raise, and not only for the last since its number.
+const NumbersPassEachBreak = fifth

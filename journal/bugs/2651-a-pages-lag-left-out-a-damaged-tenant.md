@@ -4,7 +4,7 @@
 
 **Cause.** A place that skips a tenant still moves along the logs, and was dated by that.
 
-**Fix.** The lag is unknown while a page names such a tenant. The archive's pages keep the other tenants' lag, since it has a time of its own for each that is left out, and one lost record must not stop it.
+**Fix.** The lag is unknown while a page names such a tenant. The archive's pages keep the other tenants' lag, since it has a time of its own for each that is left out, and one lost record must not stop it. The checker allows that of the archive's pages alone.
 
 **Cost.** A consumer knows no lag for the other tenants of its partition meanwhile.
 

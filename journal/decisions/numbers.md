@@ -19,7 +19,7 @@ A shop kept its order number in a record, and added one in each order's commit. 
 
 ## The argument
 
-A number is its sequence's count plus the tenant's shift. Call a change of epoch a *break* unless it is a move. The shift is a function of the last break's epoch, less the tenant's first: 5,198,503 for each epoch, and 5 × 10⁷ for each generation. It is worked out at the next `next`, from the tenant's history, so a takeover does no work, and a tenant that takes no numbers stores nothing.
+A number is its sequence's count plus the tenant's shift. Call a change of epoch a *break* unless it is a move. Each break adds 5,198,503 to the shift for each epoch that it passes, and 5 × 10⁷ for each generation. [One that loses takeovers for a generation](../bugs/2656-a-takeover-shifted-no-number.md) counts from the last generation's start. It is worked out at the next `next`, from the tenant's history, so a takeover does no work, and a tenant that takes no numbers stores nothing.
 
 1. **Within one history** counts and the shift only rise. A move hands over the whole log, so it needs no shift.
 2. **Two histories that have parted** differ in their counts by at most 5,000,000, because an owner refuses to give more numbers than that which the other region lacks. That is over an hour at 1,250 orders a second for one tenant.

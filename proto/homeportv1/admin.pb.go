@@ -153,7 +153,9 @@ type Done struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Set on a revocation or a rotation that the other region has not recorded yet. That region may still honour
 	// the old secret, and so may this one if it loses its disks first.
-	Provisional   bool `protobuf:"varint,1,opt,name=provisional,proto3" json:"provisional,omitempty"`
+	Provisional bool `protobuf:"varint,1,opt,name=provisional,proto3" json:"provisional,omitempty"`
+	// Set on an index's deletion, as in PutIndexResponse.
+	Made          *CommitResponse `protobuf:"bytes,2,opt,name=made,proto3" json:"made,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -193,6 +195,13 @@ func (x *Done) GetProvisional() bool {
 		return x.Provisional
 	}
 	return false
+}
+
+func (x *Done) GetMade() *CommitResponse {
+	if x != nil {
+		return x.Made
+	}
+	return nil
 }
 
 type ListTenantsRequest struct {
@@ -5131,9 +5140,10 @@ var File_homeportv1_admin_proto protoreflect.FileDescriptor
 
 const file_homeportv1_admin_proto_rawDesc = "" +
 	"\n" +
-	"\x16homeportv1/admin.proto\x12\vhomeport.v1\x1a\x15homeportv1/data.proto\"(\n" +
+	"\x16homeportv1/admin.proto\x12\vhomeport.v1\x1a\x15homeportv1/data.proto\"Y\n" +
 	"\x04Done\x12 \n" +
-	"\vprovisional\x18\x01 \x01(\bR\vprovisional\"\xc4\x01\n" +
+	"\vprovisional\x18\x01 \x01(\bR\vprovisional\x12/\n" +
+	"\x04made\x18\x02 \x01(\v2\x1b.homeport.v1.CommitResponseR\x04made\"\xc4\x01\n" +
 	"\x12ListTenantsRequest\x12)\n" +
 	"\x05owner\x18\x01 \x01(\x0e2\x13.homeport.v1.RegionR\x05owner\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x12\x14\n" +
@@ -5656,58 +5666,59 @@ var file_homeportv1_admin_proto_goTypes = []any{
 	(*ListAuditRequest)(nil),          // 61: homeport.v1.ListAuditRequest
 	(*ListAuditResponse)(nil),         // 62: homeport.v1.ListAuditResponse
 	(*AuditRecord)(nil),               // 63: homeport.v1.AuditRecord
-	(Region)(0),                       // 64: homeport.v1.Region
-	(*Tenant)(nil),                    // 65: homeport.v1.Tenant
-	(*Op)(nil),                        // 66: homeport.v1.Op
-	(*CommitResponse)(nil),            // 67: homeport.v1.CommitResponse
+	(*CommitResponse)(nil),            // 64: homeport.v1.CommitResponse
+	(Region)(0),                       // 65: homeport.v1.Region
+	(*Tenant)(nil),                    // 66: homeport.v1.Tenant
+	(*Op)(nil),                        // 67: homeport.v1.Op
 }
 var file_homeportv1_admin_proto_depIdxs = []int32{
-	64, // 0: homeport.v1.ListTenantsRequest.owner:type_name -> homeport.v1.Region
-	65, // 1: homeport.v1.ListTenantsResponse.items:type_name -> homeport.v1.Tenant
-	0,  // 2: homeport.v1.StrandedWrite.state:type_name -> homeport.v1.StrandedState
-	6,  // 3: homeport.v1.StrandedWrite.ops:type_name -> homeport.v1.StrandedOp
-	1,  // 4: homeport.v1.StrandedWrite.conflict:type_name -> homeport.v1.StrandedConflict
-	64, // 5: homeport.v1.StrandedWrite.home:type_name -> homeport.v1.Region
-	66, // 6: homeport.v1.StrandedWrite.asked:type_name -> homeport.v1.Op
-	67, // 7: homeport.v1.StrandedWrite.made:type_name -> homeport.v1.CommitResponse
-	0,  // 8: homeport.v1.ListStrandedRequest.state:type_name -> homeport.v1.StrandedState
-	5,  // 9: homeport.v1.ListStrandedResponse.items:type_name -> homeport.v1.StrandedWrite
-	12, // 10: homeport.v1.SummarizeStrandedResponse.items:type_name -> homeport.v1.StrandedSummary
-	64, // 11: homeport.v1.DeletionStep.first_home:type_name -> homeport.v1.Region
-	14, // 12: homeport.v1.DeletionQuery.step:type_name -> homeport.v1.DeletionStep
-	16, // 13: homeport.v1.DeletionQuery.earlier:type_name -> homeport.v1.DeletionProgress
-	22, // 14: homeport.v1.ListTakeoversResponse.items:type_name -> homeport.v1.Takeover
-	64, // 15: homeport.v1.Takeover.from:type_name -> homeport.v1.Region
-	23, // 16: homeport.v1.Takeover.loss_windows:type_name -> homeport.v1.LossWindow
-	64, // 17: homeport.v1.Loss.region:type_name -> homeport.v1.Region
-	23, // 18: homeport.v1.Loss.window:type_name -> homeport.v1.LossWindow
-	24, // 19: homeport.v1.ListLossesResponse.items:type_name -> homeport.v1.Loss
-	64, // 20: homeport.v1.StatusResponse.region:type_name -> homeport.v1.Region
-	32, // 21: homeport.v1.StatusResponse.link:type_name -> homeport.v1.Link
-	64, // 22: homeport.v1.StatusResponse.deposed:type_name -> homeport.v1.Region
-	33, // 23: homeport.v1.StatusResponse.shards:type_name -> homeport.v1.ShardStatus
-	34, // 24: homeport.v1.StatusResponse.traffic:type_name -> homeport.v1.NodeTraffic
-	30, // 25: homeport.v1.StatusResponse.versions:type_name -> homeport.v1.Versions
-	46, // 26: homeport.v1.StatusResponse.waits:type_name -> homeport.v1.Wait
-	64, // 27: homeport.v1.ShardStatus.ruler:type_name -> homeport.v1.Region
-	38, // 28: homeport.v1.DigestResponse.by_tenant:type_name -> homeport.v1.TenantDigest
-	37, // 29: homeport.v1.DigestResponse.tables:type_name -> homeport.v1.TableDigest
-	65, // 30: homeport.v1.TenantDigest.tenant:type_name -> homeport.v1.Tenant
-	64, // 31: homeport.v1.MoveRequest.to:type_name -> homeport.v1.Region
-	64, // 32: homeport.v1.FailoverRequest.from:type_name -> homeport.v1.Region
-	64, // 33: homeport.v1.FailoverPlan.from:type_name -> homeport.v1.Region
-	64, // 34: homeport.v1.FailbackRequest.to:type_name -> homeport.v1.Region
-	50, // 35: homeport.v1.ListOperationsResponse.items:type_name -> homeport.v1.Operation
-	53, // 36: homeport.v1.ListNodesResponse.items:type_name -> homeport.v1.Node
-	64, // 37: homeport.v1.Credential.tenant_first_home:type_name -> homeport.v1.Region
-	55, // 38: homeport.v1.PutCredentialRequest.credential:type_name -> homeport.v1.Credential
-	55, // 39: homeport.v1.ListCredentialsResponse.items:type_name -> homeport.v1.Credential
-	63, // 40: homeport.v1.ListAuditResponse.items:type_name -> homeport.v1.AuditRecord
-	41, // [41:41] is the sub-list for method output_type
-	41, // [41:41] is the sub-list for method input_type
-	41, // [41:41] is the sub-list for extension type_name
-	41, // [41:41] is the sub-list for extension extendee
-	0,  // [0:41] is the sub-list for field type_name
+	64, // 0: homeport.v1.Done.made:type_name -> homeport.v1.CommitResponse
+	65, // 1: homeport.v1.ListTenantsRequest.owner:type_name -> homeport.v1.Region
+	66, // 2: homeport.v1.ListTenantsResponse.items:type_name -> homeport.v1.Tenant
+	0,  // 3: homeport.v1.StrandedWrite.state:type_name -> homeport.v1.StrandedState
+	6,  // 4: homeport.v1.StrandedWrite.ops:type_name -> homeport.v1.StrandedOp
+	1,  // 5: homeport.v1.StrandedWrite.conflict:type_name -> homeport.v1.StrandedConflict
+	65, // 6: homeport.v1.StrandedWrite.home:type_name -> homeport.v1.Region
+	67, // 7: homeport.v1.StrandedWrite.asked:type_name -> homeport.v1.Op
+	64, // 8: homeport.v1.StrandedWrite.made:type_name -> homeport.v1.CommitResponse
+	0,  // 9: homeport.v1.ListStrandedRequest.state:type_name -> homeport.v1.StrandedState
+	5,  // 10: homeport.v1.ListStrandedResponse.items:type_name -> homeport.v1.StrandedWrite
+	12, // 11: homeport.v1.SummarizeStrandedResponse.items:type_name -> homeport.v1.StrandedSummary
+	65, // 12: homeport.v1.DeletionStep.first_home:type_name -> homeport.v1.Region
+	14, // 13: homeport.v1.DeletionQuery.step:type_name -> homeport.v1.DeletionStep
+	16, // 14: homeport.v1.DeletionQuery.earlier:type_name -> homeport.v1.DeletionProgress
+	22, // 15: homeport.v1.ListTakeoversResponse.items:type_name -> homeport.v1.Takeover
+	65, // 16: homeport.v1.Takeover.from:type_name -> homeport.v1.Region
+	23, // 17: homeport.v1.Takeover.loss_windows:type_name -> homeport.v1.LossWindow
+	65, // 18: homeport.v1.Loss.region:type_name -> homeport.v1.Region
+	23, // 19: homeport.v1.Loss.window:type_name -> homeport.v1.LossWindow
+	24, // 20: homeport.v1.ListLossesResponse.items:type_name -> homeport.v1.Loss
+	65, // 21: homeport.v1.StatusResponse.region:type_name -> homeport.v1.Region
+	32, // 22: homeport.v1.StatusResponse.link:type_name -> homeport.v1.Link
+	65, // 23: homeport.v1.StatusResponse.deposed:type_name -> homeport.v1.Region
+	33, // 24: homeport.v1.StatusResponse.shards:type_name -> homeport.v1.ShardStatus
+	34, // 25: homeport.v1.StatusResponse.traffic:type_name -> homeport.v1.NodeTraffic
+	30, // 26: homeport.v1.StatusResponse.versions:type_name -> homeport.v1.Versions
+	46, // 27: homeport.v1.StatusResponse.waits:type_name -> homeport.v1.Wait
+	65, // 28: homeport.v1.ShardStatus.ruler:type_name -> homeport.v1.Region
+	38, // 29: homeport.v1.DigestResponse.by_tenant:type_name -> homeport.v1.TenantDigest
+	37, // 30: homeport.v1.DigestResponse.tables:type_name -> homeport.v1.TableDigest
+	66, // 31: homeport.v1.TenantDigest.tenant:type_name -> homeport.v1.Tenant
+	65, // 32: homeport.v1.MoveRequest.to:type_name -> homeport.v1.Region
+	65, // 33: homeport.v1.FailoverRequest.from:type_name -> homeport.v1.Region
+	65, // 34: homeport.v1.FailoverPlan.from:type_name -> homeport.v1.Region
+	65, // 35: homeport.v1.FailbackRequest.to:type_name -> homeport.v1.Region
+	50, // 36: homeport.v1.ListOperationsResponse.items:type_name -> homeport.v1.Operation
+	53, // 37: homeport.v1.ListNodesResponse.items:type_name -> homeport.v1.Node
+	65, // 38: homeport.v1.Credential.tenant_first_home:type_name -> homeport.v1.Region
+	55, // 39: homeport.v1.PutCredentialRequest.credential:type_name -> homeport.v1.Credential
+	55, // 40: homeport.v1.ListCredentialsResponse.items:type_name -> homeport.v1.Credential
+	63, // 41: homeport.v1.ListAuditResponse.items:type_name -> homeport.v1.AuditRecord
+	42, // [42:42] is the sub-list for method output_type
+	42, // [42:42] is the sub-list for method input_type
+	42, // [42:42] is the sub-list for extension type_name
+	42, // [42:42] is the sub-list for extension extendee
+	0,  // [0:42] is the sub-list for field type_name
 }
 
 func init() { file_homeportv1_admin_proto_init() }

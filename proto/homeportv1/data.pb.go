@@ -1036,9 +1036,12 @@ func (x *PutIndexRequest) GetIdempotencyKey() string {
 }
 
 type PutIndexResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Index         *Index                 `protobuf:"bytes,1,opt,name=index,proto3" json:"index,omitempty"`
-	Created       bool                   `protobuf:"varint,2,opt,name=created,proto3" json:"created,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Index   *Index                 `protobuf:"bytes,1,opt,name=index,proto3" json:"index,omitempty"`
+	Created bool                   `protobuf:"varint,2,opt,name=created,proto3" json:"created,omitempty"`
+	// Its token lets a read wait for the change. Its seq is that of the tenant's next write. It is unset if the request
+	// only repeats what both regions have.
+	Made          *CommitResponse `protobuf:"bytes,3,opt,name=made,proto3" json:"made,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1085,6 +1088,13 @@ func (x *PutIndexResponse) GetCreated() bool {
 		return x.Created
 	}
 	return false
+}
+
+func (x *PutIndexResponse) GetMade() *CommitResponse {
+	if x != nil {
+		return x.Made
+	}
+	return nil
 }
 
 // DeleteIndexRequest succeeds whether or not the index exists.
@@ -3528,10 +3538,11 @@ const file_homeportv1_data_proto_rawDesc = "" +
 	"definition\x18\x03 \x01(\v2\x1c.homeport.v1.IndexDefinitionR\n" +
 	"definition\x12,\n" +
 	"\x0fidempotency_key\x18\x04 \x01(\tH\x00R\x0eidempotencyKey\x88\x01\x01B\x12\n" +
-	"\x10_idempotency_key\"V\n" +
+	"\x10_idempotency_key\"\x87\x01\n" +
 	"\x10PutIndexResponse\x12(\n" +
 	"\x05index\x18\x01 \x01(\v2\x12.homeport.v1.IndexR\x05index\x12\x18\n" +
-	"\acreated\x18\x02 \x01(\bR\acreated\"\x82\x01\n" +
+	"\acreated\x18\x02 \x01(\bR\acreated\x12/\n" +
+	"\x04made\x18\x03 \x01(\v2\x1b.homeport.v1.CommitResponseR\x04made\"\x82\x01\n" +
 	"\x12DeleteIndexRequest\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12,\n" +
@@ -3839,31 +3850,32 @@ var file_homeportv1_data_proto_depIdxs = []int32{
 	8,  // 9: homeport.v1.Indexes.items:type_name -> homeport.v1.Index
 	6,  // 10: homeport.v1.PutIndexRequest.definition:type_name -> homeport.v1.IndexDefinition
 	8,  // 11: homeport.v1.PutIndexResponse.index:type_name -> homeport.v1.Index
-	0,  // 12: homeport.v1.EpochChange.owner:type_name -> homeport.v1.Region
-	0,  // 13: homeport.v1.CreateTenantRequest.home:type_name -> homeport.v1.Region
-	7,  // 14: homeport.v1.CreateTenantRequest.indexes:type_name -> homeport.v1.NamedIndex
-	4,  // 15: homeport.v1.CreateTenantResponse.tenant:type_name -> homeport.v1.Tenant
-	23, // 16: homeport.v1.CreateTenantResponse.made:type_name -> homeport.v1.CommitResponse
-	20, // 17: homeport.v1.Op.add:type_name -> homeport.v1.Add
-	18, // 18: homeport.v1.Op.next:type_name -> homeport.v1.Next
-	19, // 19: homeport.v1.Next.restore_undoes:type_name -> homeport.v1.Seqs
-	17, // 20: homeport.v1.CommitRequest.ops:type_name -> homeport.v1.Op
-	21, // 21: homeport.v1.CommitResponse.results:type_name -> homeport.v1.OpResult
-	31, // 22: homeport.v1.GetManyResponse.items:type_name -> homeport.v1.Record
-	17, // 23: homeport.v1.SnapshotResponse.ops:type_name -> homeport.v1.Op
-	31, // 24: homeport.v1.ListResponse.items:type_name -> homeport.v1.Record
-	0,  // 25: homeport.v1.ReadLogRequest.origin:type_name -> homeport.v1.Region
-	35, // 26: homeport.v1.ReadLogResponse.items:type_name -> homeport.v1.LogEntry
-	17, // 27: homeport.v1.LogEntry.ops:type_name -> homeport.v1.Op
-	4,  // 28: homeport.v1.LogEntry.tenants:type_name -> homeport.v1.Tenant
-	0,  // 29: homeport.v1.RoutesResponse.region:type_name -> homeport.v1.Region
-	38, // 30: homeport.v1.RoutesResponse.nodes:type_name -> homeport.v1.RouteNode
-	39, // 31: homeport.v1.RoutesResponse.shards:type_name -> homeport.v1.Route
-	32, // [32:32] is the sub-list for method output_type
-	32, // [32:32] is the sub-list for method input_type
-	32, // [32:32] is the sub-list for extension type_name
-	32, // [32:32] is the sub-list for extension extendee
-	0,  // [0:32] is the sub-list for field type_name
+	23, // 12: homeport.v1.PutIndexResponse.made:type_name -> homeport.v1.CommitResponse
+	0,  // 13: homeport.v1.EpochChange.owner:type_name -> homeport.v1.Region
+	0,  // 14: homeport.v1.CreateTenantRequest.home:type_name -> homeport.v1.Region
+	7,  // 15: homeport.v1.CreateTenantRequest.indexes:type_name -> homeport.v1.NamedIndex
+	4,  // 16: homeport.v1.CreateTenantResponse.tenant:type_name -> homeport.v1.Tenant
+	23, // 17: homeport.v1.CreateTenantResponse.made:type_name -> homeport.v1.CommitResponse
+	20, // 18: homeport.v1.Op.add:type_name -> homeport.v1.Add
+	18, // 19: homeport.v1.Op.next:type_name -> homeport.v1.Next
+	19, // 20: homeport.v1.Next.restore_undoes:type_name -> homeport.v1.Seqs
+	17, // 21: homeport.v1.CommitRequest.ops:type_name -> homeport.v1.Op
+	21, // 22: homeport.v1.CommitResponse.results:type_name -> homeport.v1.OpResult
+	31, // 23: homeport.v1.GetManyResponse.items:type_name -> homeport.v1.Record
+	17, // 24: homeport.v1.SnapshotResponse.ops:type_name -> homeport.v1.Op
+	31, // 25: homeport.v1.ListResponse.items:type_name -> homeport.v1.Record
+	0,  // 26: homeport.v1.ReadLogRequest.origin:type_name -> homeport.v1.Region
+	35, // 27: homeport.v1.ReadLogResponse.items:type_name -> homeport.v1.LogEntry
+	17, // 28: homeport.v1.LogEntry.ops:type_name -> homeport.v1.Op
+	4,  // 29: homeport.v1.LogEntry.tenants:type_name -> homeport.v1.Tenant
+	0,  // 30: homeport.v1.RoutesResponse.region:type_name -> homeport.v1.Region
+	38, // 31: homeport.v1.RoutesResponse.nodes:type_name -> homeport.v1.RouteNode
+	39, // 32: homeport.v1.RoutesResponse.shards:type_name -> homeport.v1.Route
+	33, // [33:33] is the sub-list for method output_type
+	33, // [33:33] is the sub-list for method input_type
+	33, // [33:33] is the sub-list for extension type_name
+	33, // [33:33] is the sub-list for extension extendee
+	0,  // [0:33] is the sub-list for field type_name
 }
 
 func init() { file_homeportv1_data_proto_init() }

@@ -231,8 +231,14 @@ func (c *checker) checkScopedWrite(call *Call, l *life) {
 	if done := c.deletionBefore(call, call.Request.Scope); done != nil {
 		c.violate(ruleDeleted, "a write to a deleted tenant is acknowledged", done, call)
 	}
+	first := call // A rival's namesake that is deleted after this tenant's first write was no predecessor.
+	for _, w := range l.writes {
+		if w.End < first.End {
+			first = w
+		}
+	}
 	noLower := func(w *Call) bool {
-		return w.Response.GetCommit().Epoch >= saved.Epoch && c.deletionBefore(call, w.Request.Scope) != nil &&
+		return w.Response.GetCommit().Epoch >= saved.Epoch && c.deletionBefore(first, w.Request.Scope) != nil &&
 			!proto.Equal(w.Request.Scope, call.Request.Scope)
 	}
 	for _, earlier := range c.lives {

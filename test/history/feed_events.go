@@ -116,7 +116,9 @@ func (c *consumer) checkPage(call *Call) {
 func (c *consumer) checkLag(call *Call, through time.Duration) {
 	for _, name := range slices.Sorted(maps.Keys(c.tenants)) {
 		t, has := c.judged(name, call), c.replica[name]
-		if t == nil || !c.follows(name) || has == nil {
+		// The archive keeps a time of its own for a tenant that a page names as left out.
+		leftOut := c.q.ForArchive && slices.Contains(call.Response.GetChanges().Damaged, name)
+		if t == nil || !c.follows(name) || has == nil || leftOut {
 			continue
 		}
 		if next := t.trunk.write(has.Seq + 1); next != nil && len(next.acks) > 0 && next.acks[0].End < through {

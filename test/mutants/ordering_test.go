@@ -40,17 +40,17 @@ var orderingMutants = []mutant{
 	},
 	{
 		"go on counting after a takeover",
-		[]edit{{"shard/numbering/numbering.go", "n.Shift += max(now, was+PerEpoch) - was", "_, _ = was, now"}},
+		[]edit{{"shard/numbering/numbering.go", "n.Shift += max(now, was+PerEpoch) - was\n\tn.ShiftedFor", "n.ShiftedFor"}},
 		orderingSeeds,
 	},
 	{
 		"go on counting after an epoch bump or a raise",
-		[]edit{{"shard/numbering/numbering.go", `change.Cause != "move"`, `change.Cause != "move" && change.Cause != "raise"`}},
+		[]edit{{"shard/numbering/numbering.go", `(change.Cause != "move"`, `(change.Cause != "move" && change.Cause != "raise"`}},
 		catcher{orderingStories, "TestNumbersPassThoseThatOldDisksHaveForgotten"},
 	},
 	{
 		"leave a gap at a move",
-		[]edit{{"shard/numbering/numbering.go", `change.Cause != "move"`, "true"}},
+		[]edit{{"shard/numbering/numbering.go", `(change.Cause != "move"`, "(true"}},
 		strandedNumber,
 	},
 	{

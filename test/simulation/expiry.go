@@ -103,7 +103,7 @@ func (r *run) noneDue(date time.Time) error {
 		return err
 	}
 	for _, t := range tenants {
-		named, err := r.namedByOpenItems(t.Name)
+		named, err := r.namedByOpenItems(t.Name, false)
 		if err != nil {
 			return err
 		}
@@ -126,11 +126,12 @@ func (r *run) noneDue(date time.Time) error {
 	return err
 }
 
-// namedByOpenItems returns the records that a tenant's open items name, each with one such item. It leaves out an item
-// that is, or follows, one with the guard if_absent. That one may have been closed only since an expiry.
-func (r *run) namedByOpenItems(tenant string) (map[string]*pb.StrandedWrite, error) {
+// namedByOpenItems returns the records that a tenant's open items name, each with one such item. If asked for
+// those that were surely spared, it leaves out an item that is, or follows, one with the guard if_absent. That one may have
+// been closed only since an expiry.
+func (r *run) namedByOpenItems(tenant string, surelySpared bool) (map[string]*pb.StrandedWrite, error) {
 	named := map[string]*pb.StrandedWrite{}
-	absentIn := map[string]uint64{} // by record, the term of the last item with that guard
+	neededAbsent := map[string]bool{} // by term and record
 	list := &pb.ListStrandedRequest{Tenant: &tenant}
 	list.Limit = limits.PageItems
 	for {
@@ -141,9 +142,9 @@ func (r *run) namedByOpenItems(tenant string) (map[string]*pb.StrandedWrite, err
 		page := call.Response.GetListStranded()
 		for _, item := range page.Items {
 			note := func(key string, absent bool) {
-				if absent {
-					absentIn[key] = item.Term
-				} else if absentIn[key] != item.Term && item.State == pb.StrandedState_STRANDED_STATE_OPEN {
+				if inTerm := fmt.Sprint(item.Term, " ", key); absent && surelySpared {
+					neededAbsent[inTerm] = true
+				} else if !neededAbsent[inTerm] && item.State == pb.StrandedState_STRANDED_STATE_OPEN {
 					named[key] = item
 				}
 			}
@@ -170,7 +171,7 @@ func (r *run) checkSpared() error {
 	byTenant := map[string]map[string]*pb.StrandedWrite{}
 	for _, x := range r.history.Expiries {
 		if byTenant[x.Tenant] == nil {
-			named, err := r.namedByOpenItems(x.Tenant)
+			named, err := r.namedByOpenItems(x.Tenant, true)
 			if err != nil {
 				return err
 			}

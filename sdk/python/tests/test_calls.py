@@ -157,6 +157,19 @@ def test_the_latest_write_is_read_without_a_token(cluster: LocalCluster, db: Cli
         assert db.next(tenant, "no") == n + 3
 
 
+def test_a_session_keeps_its_last_change_of_an_index(db: Client, tenant: str) -> None:
+    def rows(session: Client) -> Any:
+        return json.loads(base64.urlsafe_b64decode(session.export_session() + "=="))
+
+    session = db.session()
+    session.put_index(tenant, "x", {"fields": ["/a"]})
+    [defined] = rows(session)
+    session.delete_index(tenant, "x")
+    [deleted] = rows(session)
+    assert deleted != defined
+    assert session.indexes(tenant) == []
+
+
 def test_an_index_is_defined_queried_and_deleted(db: Client) -> None:
     db.create_tenant("indexed", "east", indexes={"by-status": {"prefix": "o", "fields": ["/status", "/total"]}})
     status = 'a&b "c"'

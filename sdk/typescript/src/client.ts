@@ -202,13 +202,15 @@ export class Client {
     options: o.KeyedOptions = {},
   ): Promise<api.Index> {
     checkOptions(options, o.keyedOptions);
-    return body(await this.#write("PUT", indexPath(tenant, name), definition, options));
+    const answer = await this.#write("PUT", indexPath(tenant, name), definition, options);
+    this.#tokens.rememberChange(tenant, answer);
+    return body(answer);
   }
 
   /** Removes an index, whether or not it exists. */
   async deleteIndex(tenant: string, name: string, options: o.KeyedOptions = {}): Promise<void> {
     checkOptions(options, o.keyedOptions);
-    await this.#write("DELETE", indexPath(tenant, name), {}, options);
+    this.#tokens.rememberChange(tenant, await this.#write("DELETE", indexPath(tenant, name), {}, options));
   }
 
   /** Returns a tenant's indexes, with the state of each. */

@@ -63,6 +63,15 @@ export class Tokens {
     this.#written.set(tenant, [...kept.filter((w) => !standsFor(write, w)), write]);
   }
 
+  /** Takes the answer to a change of an index. Of two between the same writes, the later stands for both. */
+  rememberChange(tenant: string, answer: Answer): void {
+    const change = placeIn(answer);
+    if (!change) return;
+    const others = this.of(tenant).filter((w) => w.span !== "" || inOrder(w, change) !== 0);
+    this.#written.set(tenant, others);
+    this.remember(tenant, change);
+  }
+
   forget(tenant: string, write: Write): void {
     const others = this.of(tenant).filter((w) => w !== write);
     this.#written.set(tenant, others);
@@ -211,12 +220,15 @@ async function report(read: Read, write: Write, refusal: Answer, inForce?: Write
 }
 
 /** The last token also stood for earlier writes that survive, which a replica that lags may still lack. */
-function replaceWithSurvivor({ tokens, tenant }: Read, write: Write, { reply: { headers } }: Answer): void {
+function replaceWithSurvivor({ tokens, tenant }: Read, write: Write, refusal: Answer): void {
   tokens.forget(tenant, write);
+  const survivor = placeIn(refusal);
+  if (survivor && tokens.of(tenant).every((kept) => inOrder(kept, write) < 0)) tokens.remember(tenant, survivor);
+}
+
+function placeIn({ reply: { headers } }: Answer): Write | undefined {
   const { "homeport-token": token, "homeport-epoch": epoch, "homeport-seq": seq } = headers;
-  if (token && epoch && tokens.of(tenant).every((kept) => inOrder(kept, write) < 0)) {
-    tokens.remember(tenant, { epoch: decode(epoch) as Write["epoch"], seq: Number(seq), span: "", token });
-  }
+  return token && epoch ? { epoch: decode(epoch) as Write["epoch"], seq: Number(seq), span: "", token } : undefined;
 }
 
 function served({ error }: Answer): boolean {

@@ -216,6 +216,18 @@ test("the latest write is read without a token", async () => {
   }
 });
 
+test("a session keeps its last change of an index", async () => {
+  await db.createTenant("redefined", { home: "east" });
+  const session = db.session();
+  const rows = () => JSON.parse(Buffer.from(session.exportSession(), "base64url").toString());
+  await session.putIndex("redefined", "x", { fields: ["/a"] });
+  const defined = rows();
+  await session.deleteIndex("redefined", "x");
+  assert.equal(rows().length, 1);
+  assert.notDeepEqual(rows(), defined);
+  assert.deepEqual(await session.indexes("redefined"), []);
+});
+
 test("an index is defined, queried and deleted", async () => {
   const indexes = { "by-status": { prefix: "o", fields: ["/status", "/total"] } };
   await db.createTenant("indexed", { home: "east", indexes });

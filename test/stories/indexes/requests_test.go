@@ -191,6 +191,35 @@ func TestThePageOfAnIndexHasATokenThatNoEarlierDefinitionServes(t *testing.T) {
 	Equal(c, "the page at a follower that was behind", keysOf(answers[0].GetList()), "b a")
 }
 
+func TestAChangeOfAnIndexHasATokenThatNoEarlierDefinitionServes(t *testing.T) {
+	c := shop(t)
+	c.Must(East, together(seat("a", `1,"row":2`), seat("b", `2,"row":1`)))
+	c.Must(East, seats("x"))
+	c.Converge()
+	leader, followers := c.LeaderOf(East, "acme")
+	c.Blocked = func(from, to machine.Peer) bool { return from == leader.Peer && to == followers[0].Peer }
+	dropped := c.DoAt(leader, drop("x")).GetDone().GetMade()
+	redefinition := keyed("k", define("x", false, "/row"))
+	defined := c.DoAt(leader, redefinition).GetPutIndex().GetMade()
+	Equal(c, "the seqs", fmt.Sprint(dropped.GetSeq(), defined.GetSeq()), "2 2")
+	Equal(c, "the next write's seq", c.DoAt(leader, seat("c", `3,"row":3`)).GetCommit().GetSeq(), 2)
+	repeat := c.DoAt(leader, redefinition).GetPutIndex().GetMade()
+	Equal(c, "the repeat's seq", repeat.GetSeq(), 2)
+
+	var queries []*pb.Request
+	for _, made := range []*pb.CommitResponse{dropped, defined, repeat} {
+		queries = append(queries, query("x"))
+		queries[len(queries)-1].GetList().After = &made.Token
+	}
+	answers, await := c.SendAll(followers[0], queries...)
+	c.Run(100 * time.Millisecond)
+	c.Heal()
+	await()
+	for _, answer := range answers {
+		Equal(c, "the page at a follower that was behind", keysOf(answer.GetList()), "b a c")
+	}
+}
+
 func TestADefinitionThatOnlyLostDisksHadReturnsWithThem(t *testing.T) {
 	knownissue.Expect(t, 2450, "the indexes in east is , want x")
 	c := shop(t)

@@ -11,6 +11,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 
+	"tidewell.dev/homeport/internal/core/shard/cache"
 	"tidewell.dev/homeport/internal/limits"
 	"tidewell.dev/homeport/internal/machine"
 	pb "tidewell.dev/homeport/proto/homeportv1"
@@ -122,5 +123,21 @@ func TestACursorWithTheTimesOfTheFourthReleaseIsRead(t *testing.T) {
 	q.Cursor = cursorSpelling.EncodeToString(binary.BigEndian.AppendUint32(b, cursorChecksum(q, b)))
 	if c, refusal := openCursor(q, 1); refusal != nil || !proto.Equal(c.places[0], place) {
 		t.Errorf("got %+v, %v", c, refusal)
+	}
+}
+
+func TestALagForgetsWhatWasSeenUnderOtherTerms(t *testing.T) {
+	var s Sightings
+	dated := func(terms cache.Terms, by machine.Instant) bool {
+		part := &pb.ShardChanges{Place: &pb.FeedPlace{At: &pb.LogOffsets{}}, Ends: &pb.LogOffsets{}}
+		s.Follow(0, terms)
+		s.Date(0, part, by, 2)
+		return part.LagMs != nil
+	}
+	if !dated(cache.Terms{Term: 2}, 1) || !dated(cache.Terms{Term: 2}, 0) {
+		t.Error("a sighting did not date a page under its own terms")
+	}
+	if dated(cache.Terms{Term: 3}, 0) {
+		t.Error("a sighting dated a page under a rival's terms")
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"tidewell.dev/homeport/internal/core/shard/cache"
 	"tidewell.dev/homeport/internal/machine"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
@@ -23,7 +24,22 @@ type sighting struct {
 }
 
 // Sightings are those of one node's replicas, by shard and oldest first. The zero value is ready.
-type Sightings struct{ of map[uint32][]sighting }
+type Sightings struct {
+	of    map[uint32][]sighting
+	terms map[uint32]cache.Terms
+}
+
+// Follow takes the terms under which a replica was read. A sighting holds only under its own: a survivor counts
+// nothing that its rival acknowledges, and may yet lose to it.
+func (s *Sightings) Follow(shard uint32, terms cache.Terms) {
+	if s.terms == nil {
+		s.terms = map[uint32]cache.Terms{}
+	}
+	if s.terms[shard] != terms {
+		s.terms[shard] = terms
+		delete(s.of, shard)
+	}
+}
 
 // Date gives a replica's answer its lag. Before it was read, the replica had all that either region had acknowledged
 // by an instant, which is zero if it cannot tell.

@@ -237,7 +237,10 @@ func (r *reader) queueRead(j *job, s *shard.Shard) {
 		if response.Unconfirmed {
 			found.completeAt = 0
 		}
-		r.sightings.Date(s.ID, response.GetShardChanges(), found.completeAt, r.m.Now())
+		if part := response.GetShardChanges(); part != nil {
+			r.sightings.Follow(s.ID, found.terms)
+			r.sightings.Date(s.ID, part, found.completeAt, r.m.Now())
+		}
 		r.consider(j, s, response, answer)
 	}
 	read := reading{job: j, shard: s, request: request, found: found, done: done, read: func() int {

@@ -72,12 +72,27 @@ func (w *indexWriter) answerRequest(c *Change, tenant string, r *shardpb.IndexRe
 	case answer.Response != nil:
 	case r.Asked[0].Definition == nil:
 		answer.Response = pb.DoneResponse()
+		answer.Response.GetDone().Made = c.describeChange(tenant, r, answer.Offset)
 	default:
 		created := !had && keyspace.IndexNamed(c.IndexesOf(tenant), r.Asked[0].Name) != nil
 		put := &pb.PutIndexResponse{Index: c.describeAsked(tenant, r)[0], Created: created}
+		put.Made = c.describeChange(tenant, r, answer.Offset)
 		answer.Response = &pb.Response{Body: &pb.Response_PutIndex{PutIndex: put}}
 	}
 	return answer
+}
+
+// describeChange returns what lets a read wait for a request about indexes, or nil. It takes the offset that the answer
+// waits for, if any.
+func (c *Change) describeChange(tenant string, r *shardpb.IndexRequest, awaited uint64) *pb.CommitResponse {
+	t, at := c.current(tenant), c.FindIdempotencyRecord(tenant, IndexKey(r.Key))
+	if awaited != 0 {
+		at = &keyspace.IdempotencyRecord{Origin: c.Here, Offset: awaited, Epoch: t.Epoch, Seq: t.Seq + 1}
+	}
+	if at == nil || at.Seq == 0 || awaited == 0 && !c.isShared(at.Origin, at.Offset) {
+		return nil
+	}
+	return &pb.CommitResponse{Token: c.ShardState.Position(at.Origin, at.Offset).Token(tenant), Epoch: at.Epoch, Seq: at.Seq}
 }
 
 // carryOut takes a request for a live tenant that this region owns. Its result has no response unless that is a
@@ -286,7 +301,8 @@ func (c *Change) enactIndexChanges(origin pb.Region, offset uint64, e *shardpb.E
 		c.replaceIndex(tenant, change.Was, change.Now)
 	}
 	c.replaceIndexDecisions(tenant, changes.Settled, changes.Decided)
-	c.keepIndexKey(tenant, origin, offset, changes)
+	t := c.current(tenant)
+	c.keepIndexKey(e, keyspace.IdempotencyRecord{Origin: origin, Offset: offset, Epoch: t.Epoch, Seq: t.Seq + 1})
 }
 
 // retractIndexChanges is the inverse of enactIndexChanges.
@@ -310,13 +326,14 @@ func (c *Change) retractIndexChanges(e *shardpb.Entry) {
 func (c *Change) strandIndexChanges(p ownership.Position, e *shardpb.Entry) {
 	if changes := e.IndexChanges; changes.GetAtOnce() {
 		c.replaceIndexDecisions(tenantOfIndexes(e), nil, changes.Decided)
-		c.keepIndexKey(tenantOfIndexes(e), p.Origin, p.Offset, changes)
+		c.keepIndexKey(e, keyspace.IdempotencyRecord{Origin: p.Origin, Offset: p.Offset})
 	}
 }
 
-func (c *Change) keepIndexKey(tenant string, origin pb.Region, offset uint64, changes *shardpb.IndexChanges) {
-	if changes.Key != 0 {
-		record := keyspace.IdempotencyRecord{Fingerprint: changes.Fingerprint, Origin: origin, Offset: offset}
-		c.keepIdempotencyRecord(tenant, IndexKey(changes.Key), record)
+// keepIndexKey takes the entry's place. That has no seq if the entry is stranded.
+func (c *Change) keepIndexKey(e *shardpb.Entry, record keyspace.IdempotencyRecord) {
+	if changes := e.IndexChanges; changes.Key != 0 {
+		record.Fingerprint = changes.Fingerprint
+		c.keepIdempotencyRecord(tenantOfIndexes(e), IndexKey(changes.Key), record)
 	}
 }

@@ -32,11 +32,14 @@ const PerEpoch = 5_198_503
 
 const _ = uint(PerEpoch - limits.UnreplicatedNumbers - limits.CommitOps)
 
+func risen(epoch uint64, t *keyspace.Row) uint64 {
+	return epoch - min(epoch, t.OriginalEpoch()+t.ImportedEpochs)
+}
+
 // worth returns the shift that a tenant's epoch stands for.
 func worth(epoch uint64, t *keyspace.Row) uint64 {
-	risen := epoch - min(epoch, t.OriginalEpoch()+t.ImportedEpochs)
-	ofTakeovers := risen % generation.Step
-	return risen - ofTakeovers + ofTakeovers*PerEpoch
+	ofTakeovers := risen(epoch, t) % generation.Step
+	return risen(epoch, t) - ofTakeovers + ofTakeovers*PerEpoch
 }
 
 // lastBreak returns the latest epoch that may have begun without all the writes before it. If the history does not
@@ -56,9 +59,40 @@ func lastBreak(n *shardpb.Numbers, t *keyspace.Row, history []*pb.EpochChange) u
 	return history[0].Epoch
 }
 
+// pass raises the shift for one break.
+//
+// A raise may take an epoch to a later generation with fewer takeovers, which is worth less. The shift then goes on as
+// if the earlier one had had none.
+func pass(n *shardpb.Numbers, t *keyspace.Row, epoch uint64) {
+	if epoch <= n.ShiftedFor {
+		return
+	}
+	was, now := worth(n.ShiftedFor, t), worth(epoch, t)
+	if now < was+PerEpoch {
+		was -= risen(n.ShiftedFor, t) % generation.Step * PerEpoch
+	}
+	n.Shift += max(now, was+PerEpoch) - was
+	n.ShiftedFor = epoch
+}
+
+// passEach passes the breaks one by one, so that the shift does not depend on when numbers were taken. If the history
+// does not reach back far enough, its oldest change counts as one.
+func passEach(n *shardpb.Numbers, t *keyspace.Row, history []*pb.EpochChange) {
+	if len(history) == 0 {
+		pass(n, t, t.Epoch)
+	}
+	for i, change := range history {
+		if change.Epoch > n.Epoch && (change.Cause != "move" || i == 0) {
+			pass(n, t, change.Epoch)
+		}
+	}
+}
+
 // CatchUp raises a tenant's shift for the epochs that it has had since its last number. It asks for the tenant's
-// history only if there are any.
-func CatchUp(n *shardpb.Numbers, t *keyspace.Row, logs *ownership.ShardState, history func() []*pb.EpochChange) {
+// history only if there are any. Unless eachBreak is set, it passes only the last, as release 0.4.0 does.
+func CatchUp(
+	n *shardpb.Numbers, t *keyspace.Row, logs *ownership.ShardState, history func() []*pb.EpochChange, eachBreak bool,
+) {
 	if n.Epoch == 0 {
 		n.Epoch, n.ShiftedFor = t.OriginalEpoch(), t.OriginalEpoch()
 	}
@@ -68,7 +102,9 @@ func CatchUp(n *shardpb.Numbers, t *keyspace.Row, logs *ownership.ShardState, hi
 		n.Epoch = t.Epoch
 		return
 	}
-	if epoch := lastBreak(n, t, history()); epoch > n.ShiftedFor {
+	if eachBreak {
+		passEach(n, t, history())
+	} else if epoch := lastBreak(n, t, history()); epoch > n.ShiftedFor {
 		was, now := worth(n.ShiftedFor, t), worth(epoch, t)
 		n.Shift += max(now, was+PerEpoch) - was // An epoch bump may take keyspace.MostRise off again.
 		n.ShiftedFor = epoch

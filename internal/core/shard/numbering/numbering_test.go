@@ -18,7 +18,7 @@ func shiftAfter(n *shardpb.Numbers, changes ...*pb.EpochChange) uint64 {
 	row := &keyspace.Row{FirstEpoch: 1, Epoch: changes[len(changes)-1].Epoch}
 	logs := ownership.NewShardState(pb.East)
 	logs.Term++
-	CatchUp(n, row, logs, func() []*pb.EpochChange { return changes })
+	CatchUp(n, row, logs, func() []*pb.EpochChange { return changes }, true)
 	return n.Shift
 }
 
@@ -28,7 +28,9 @@ func by(cause string, epoch uint64) *pb.EpochChange {
 
 func TestAShiftDoesNotDependOnWhenNumbersWereTaken(t *testing.T) {
 	history := []*pb.EpochChange{by("creation", 1), by("move", 2), by("takeover", 3), by("move", 4),
-		by("raise", 4+generation.Epochs(1)), by("takeover", 11005+generation.Epochs(1)), by("move", 11006+generation.Epochs(1))}
+		by("raise", 4+generation.Epochs(1)), by("takeover", 11005+generation.Epochs(1)), by("move", 11006+generation.Epochs(1)),
+		// This raise is to an epoch that is worth less.
+		by("raise", 6+generation.Epochs(3)), by("takeover", 7+generation.Epochs(3)), by("raise", 7+generation.Epochs(4))}
 	often := &shardpb.Numbers{}
 	for i, change := range history {
 		before := often.Shift
@@ -91,6 +93,21 @@ func TestARestorePassesOneOfAMomentBefore(t *testing.T) {
 		first := AfterRestore(42, taken, now)
 		if ofSame, ofLater := AfterRestore(42, taken, now+1), AfterRestore(43, now, now+1); min(ofSame, ofLater) <= first+limits.CommitOps {
 			t.Fatalf("after %d ms a restore goes on at %d, and the next at %d or %d", now-taken, first, ofSame, ofLater)
+		}
+	}
+}
+
+func TestRivalsThatAreRaisedToLesserEpochsPart(t *testing.T) {
+	shift := func(last *pb.EpochChange) int64 {
+		n, first := &shardpb.Numbers{}, by("takeover", 11005+generation.Epochs(1))
+		shiftAfter(n, first)
+		return int64(shiftAfter(n, first, last))
+	}
+	shifts := []int64{shift(by("takeover", 11006+generation.Epochs(1))),
+		shift(by("raise", 6+generation.Epochs(3))), shift(by("raise", 7+generation.Epochs(3)))}
+	for i := range shifts[1:] {
+		if shifts[i+1]-shifts[i] <= limits.UnreplicatedNumbers {
+			t.Errorf("the shifts are %d", shifts)
 		}
 	}
 }

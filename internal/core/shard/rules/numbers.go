@@ -20,7 +20,8 @@ func (s *Source) NumbersOf(tenant string, t *keyspace.Row, logs *ownership.Shard
 	if s.Load(s.Named(schema.Sequences, tenant), now) {
 		stored = now.CloneVT()
 	}
-	numbering.CatchUp(now, t, logs, func() []*pb.EpochChange { return s.EpochChanges(tenant) })
+	history := func() []*pb.EpochChange { return s.EpochChanges(tenant) }
+	numbering.CatchUp(now, t, logs, history, s.Allows(release.NumbersPassEachBreak))
 	return stored, now
 }
 

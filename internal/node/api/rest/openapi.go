@@ -35,6 +35,7 @@ func OpenAPI() []byte {
 		Security: []map[string][]string{{"bearer": {}}},
 	}
 	refusals := describeRefusals(schemas)
+	refusals["431"] = &huma.Response{Description: "The path, the query and the headers are too long together."}
 	for _, r := range allRoutes() {
 		operation := &huma.Operation{Method: r.method, Path: r.path, OperationID: r.id, Summary: r.summary,
 			Parameters: r.parameters, Responses: maps.Clone(refusals)}

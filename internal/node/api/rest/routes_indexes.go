@@ -41,7 +41,7 @@ func indexRoutes() []*route {
 	return []*route{{
 		method: "PUT", path: one, id: "putIndex", summary: "Define an index, which is built while writes go on. Safe to repeat.",
 		parameters: changing, takes: indexDefinition{},
-		gives:   map[int]shape{http.StatusOK: described, http.StatusCreated: described},
+		gives:   map[int]shape{http.StatusOK: withPlace(described), http.StatusCreated: withPlace(described)},
 		request: putIndex, answer: answerPutIndex,
 	}, {
 		method: "GET", path: one, id: "getIndex", summary: "Read an index's definition and state, as this region knows them.",
@@ -49,7 +49,8 @@ func indexRoutes() []*route {
 		request: getIndex, answer: answerIndex,
 	}, {
 		method: "DELETE", path: one, id: "deleteIndex", summary: "Delete an index, whether or not it exists.",
-		parameters: changing, gives: ok(message(&pb.Done{})), request: deleteIndex,
+		parameters: changing, gives: ok(withPlace(message(&pb.Done{}))),
+		request: deleteIndex, answer: answerDeleteIndex,
 	}, {
 		method: "GET", path: all, id: "listIndexes", summary: "List a tenant's indexes.",
 		parameters: []*parameter{tenantParameter}, gives: ok(message(&pb.Indexes{})),
@@ -138,7 +139,22 @@ func answerPutIndex(w *plain.Answer, _ *input, response *pb.Response) {
 	if response.GetPutIndex().GetCreated() {
 		status = http.StatusCreated
 	}
+	showPlace(w, response.GetPutIndex().GetMade())
 	respondJSON(w, status, JSON(response.GetPutIndex().GetIndex()))
+}
+
+func answerDeleteIndex(w *plain.Answer, _ *input, response *pb.Response) {
+	showPlace(w, response.GetDone().GetMade())
+	respondJSON(w, http.StatusOK, []byte("{}"))
+}
+
+func withPlace(s shape) shape { return withHeaders(s, tokenHeader, epochHeader, seqHeader) }
+
+// showPlace lets the caller's reads wait for a change of an index.
+func showPlace(w *plain.Answer, made *pb.CommitResponse) {
+	if made != nil {
+		showPrefix(w, made.Token, made.Epoch, made.Seq)
+	}
 }
 
 func getIndex(in *input) *pb.Request {

@@ -172,14 +172,14 @@ class Calls:
     ) -> Plan[api.Index]:
         """Define an index, and return while it may still be building. It is safe to repeat."""
         check(options, KeyedOptions)
-        return cast(
-            api.Index, self._body((yield from self._write("PUT", _index_path(tenant, name), definition, options)))
-        )
+        answer = yield from self._write("PUT", _index_path(tenant, name), definition, options)
+        self.tokens.remember_change(tenant, answer)
+        return cast(api.Index, self._body(answer))
 
     def delete_index(self, tenant: str, name: str, **options: Unpack[KeyedOptions]) -> Plan[None]:
         """Remove an index, whether or not it exists."""
         check(options, KeyedOptions)
-        yield from self._write("DELETE", _index_path(tenant, name), {}, options)
+        self.tokens.remember_change(tenant, (yield from self._write("DELETE", _index_path(tenant, name), {}, options)))
 
     def indexes(self, tenant: str, **options: Unpack[ReadOptions]) -> Plan[list[api.Index]]:
         """Return a tenant's indexes, with the state of each."""

@@ -64,6 +64,12 @@ class Tokens:
         with _process.current().lock:
             self._written[tenant] = _with(self.of(tenant), write)
 
+    def remember_change(self, tenant: str, answer: Answer) -> None:
+        """Take the answer to a change of an index. Of two between the same writes, the later stands for both."""
+        if (change := _place_in(answer)) is not None:
+            with _process.current().lock:
+                self._written[tenant] = _with(tuple(w for w in self.of(tenant) if w[:3] != change[:3]), change)
+
     def forget(self, tenant: str, write: Write, survivor: Write | None = None) -> None:
         """Drop a write. If it was the latest, a survivor takes its place in one step, which no signal can split."""
         with _process.current().lock:
@@ -235,11 +241,14 @@ def _report(read: _Read, write: Write, refusal: Answer, in_force: Write | None =
 
 def _replace_with_survivor(tokens: Tokens, tenant: str, write: Write, refusal: Answer) -> None:
     """The last token also stood for earlier writes that survive, which a replica that lags may still lack."""
-    headers = refusal.reply.headers
-    survivor = None
+    tokens.forget(tenant, write, _place_in(refusal))
+
+
+def _place_in(answer: Answer) -> Write | None:
+    headers = answer.reply.headers
     if token := headers.get("homeport-token"):
-        survivor = Write(int(headers["homeport-epoch"]), int(headers["homeport-seq"]), "", token)
-    tokens.forget(tenant, write, survivor)
+        return Write(int(headers["homeport-epoch"]), int(headers["homeport-seq"]), "", token)
+    return None
 
 
 def _served(answer: Answer) -> bool:
