@@ -291,6 +291,10 @@ func (k *call) dispatch() {
 		k.fail(pb.Errorf(pb.Code_CODE_UNAVAILABLE, "the gateway was frozen while it held this request, and cannot tell whether it is still wanted; try again"))
 		return
 	}
+	if k.unknown && k.keyMayHaveExpired() {
+		k.fail(pb.Errorf(pb.Code_CODE_UNAVAILABLE, "the write may have been applied, and its idempotency key is too old for a retry"))
+		return
+	}
 	first, second := k.region, k.elsewhere()
 	if second != nil && k.attempts == 0 && !first.suits(k) && second.suits(k) {
 		first, second = second, first

@@ -54,6 +54,11 @@ func knownOnlyIn(r *pb.Request) pb.Region {
 // expire after an hour, and a retry would then make the write again.
 const keyProtects = 55 * time.Minute
 
+// keyMayHaveExpired asks the calendar too, since the monotonic clock stands still while a machine sleeps.
+func (k *call) keyMayHaveExpired() bool {
+	return max(time.Since(k.started), time.Since(k.started.Round(0))) >= keyProtects
+}
+
 // refused ends an attempt that failed, and either makes another or ends the call.
 func (k *call) refused(refusal *pb.Error) {
 	if k.doubt != nil {

@@ -25,6 +25,8 @@ type tokens struct {
 type write struct {
 	token            string
 	epoch, span, seq uint64
+	// onlyAPlace is set if it is no write of this client's, and only stands for earlier ones.
+	onlyAPlace bool
 }
 
 // region returns the one that made the write. East's epochs are odd.
@@ -38,6 +40,12 @@ func (w write) region() pb.Region {
 // standsFor reports whether w survives only if the other write does, and then comes no earlier.
 func (w write) standsFor(other write) bool {
 	return w.epoch == other.epoch && w.span == other.span && w.seq >= other.seq
+}
+
+// losesOnlyAPlace reports whether such a token is stranded. The writes that it stands for have outlasted a takeover, so
+// both regions have them.
+func (w write) losesOnlyAPlace(err error) bool {
+	return w.onlyAPlace && Code(err) == pb.Code_CODE_STRANDED
 }
 
 func (t *tokens) of(tenant string) []write {
@@ -60,7 +68,7 @@ func (t *tokens) rememberChange(tenant string, made *pb.CommitResponse) {
 	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.keep(tenant, write{token: made.Token, epoch: made.Epoch, seq: made.Seq})
+	t.keep(tenant, write{token: made.Token, epoch: made.Epoch, seq: made.Seq, onlyAPlace: true})
 }
 
 func (t *tokens) add(tenant string, w write) {
@@ -85,7 +93,7 @@ func (t *tokens) forget(tenant string, w write, refusal *pb.Error) {
 	defer t.mu.Unlock()
 	t.written[tenant] = slices.DeleteFunc(slices.Clone(t.written[tenant]), func(kept write) bool { return kept == w })
 	if refusal.GetToken() != "" {
-		t.add(tenant, write{token: refusal.Token, epoch: refusal.Epoch, seq: refusal.Seq})
+		t.add(tenant, write{token: refusal.Token, epoch: refusal.Epoch, seq: refusal.Seq, onlyAPlace: refusal.Code == pb.Code_CODE_STRANDED})
 	}
 }
 
@@ -112,6 +120,10 @@ func (c *Client) readOnce(
 		c.tokens.forget(tenant, latest, nil)
 		return c.readOnce(ctx, tenant, after, request)
 	}
+	if latest.losesOnlyAPlace(err) {
+		c.tokens.forget(tenant, latest, result.Err)
+		return c.readOnce(ctx, tenant, after, request)
+	}
 	if cutOff(err) {
 		c.forgetUndone(ctx, tenant, writes[:len(writes)-1], result, request)
 		c.tokens.forget(tenant, latest, result.Err)
@@ -122,7 +134,7 @@ func (c *Client) readOnce(
 	// Any other write that is in force there comes before that one, so the answer shows it. Ask whether each is.
 	for i, earlier := range writes[:len(writes)-1] {
 		fate := c.askAgain(ctx, result, took, request(earlier.token))
-		if ofDeletedTenant(fate) {
+		if ofDeletedTenant(fate) || earlier.losesOnlyAPlace(fate) {
 			fate = nil
 		}
 		if served(fate) || cutOff(fate) {

@@ -6,10 +6,10 @@
 
 **Fix.** A doubt shortens the call's one deadline to those 55 minutes. That is checked after each pause, and again once the connection is open.
 
-**What is left.** The monotonic clock may stand still while a whole machine sleeps. The Go client has that limit too.
+The monotonic clock may stand still while a whole machine sleeps, so all three clients ask the calendar too before they retry.
 
-**Cost.** None.
+**Cost.** A calendar that steps forward by 55 minutes ends a write in doubt early, with its outcome unknown.
 
-**Test.** `test_a_process_that_was_frozen_for_an_hour_repeats_no_write`, and the same in `waits.test.ts`.
+**Test.** `test_a_process_that_was_frozen_for_an_hour_repeats_no_write`, the same in `waits.test.ts`, and `TestAWriteInDoubtIsNotRepeatedAfterAnHoursSleep`.
 
 **Found by** a model, by reading.

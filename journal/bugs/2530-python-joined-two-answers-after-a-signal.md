@@ -13,7 +13,7 @@ The code allowed for exceptions only at its waits.
 - A lane keeps no count. The first hundred of its callers hold the turns, so leaving twice is harmless.
 - A plan is ended at once, wherever its caller is interrupted. A session replaces an undone write by its survivor in one assignment.
 
-**Limits.** An exception that comes after a write's answer has no `outcome_unknown`, since none can be added after the call's last line. The guide says to take such a write to be in doubt.
+**Limits.** An exception that comes after a write's answer has no `outcome_unknown`, since none can be added after the call's last line. That is the program's own exception and no answer of the client's, and it could as well come a line after the call. The guide says to take such a write to be in doubt.
 A handler's `OSError` that lands between two waits is taken for the network's, and the call is retried. Two signals within one clean-up, or one inside the standard library's own locking, are not allowed for.
 
 **Cost.** A call takes its process's lock three more times.

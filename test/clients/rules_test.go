@@ -254,6 +254,19 @@ func TestTheQuestionAboutAnEarlierWriteAsksForNoRecords(t *testing.T) {
 	})
 }
 
+func TestASecondTakeoverIsNotReportedForTheTokenThatReplacedAStrandedOne(t *testing.T) {
+	stranded := func(after, survivor, epoch string) cue {
+		return refuses("east", after, 410, "stranded", "Homeport-Token", survivor, "Homeport-Epoch", epoch, "Homeport-Seq", "4")
+	}
+	play(t, []cue{
+		saves("east", "a", 1, 9, "s"), stranded("a", "anybodys", "3"), stranded("anybodys", "c", "5"), shows("east", "c", "2"),
+	}, func(a apps, _ *stage) {
+		a.succeed(put("k", "1"))
+		a.fail(get("k"), "stranded")
+		a.receive(get("k"), "2")
+	})
+}
+
 func TestATokenOfADeletedTenantIsDropped(t *testing.T) {
 	gone := cue{region: "east", after: "a", status: 404, body: `{"code": "tenant_not_found", "detail": "", "epoch": 1}`}
 	play(t, []cue{saves("east", "a", 1, 1, "s"), gone, shows("east", "", "2")}, func(a apps, _ *stage) {

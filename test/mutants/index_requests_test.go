@@ -47,7 +47,7 @@ var indexRequestMutants = []mutant{
 		"shard/mirror/steps.go", "return w.number < other.number", "return false",
 		catcher{"internal/core/shard/mirror", "TestShardsThatKeepAskingGetEqualTurns"}),
 	oneEdit("index builds: outrun the link",
-		"shard/mirror/steps.go", "return s.flowing() && (uncounted", "return false && (uncounted",
+		"shard/mirror/steps.go", "case s.heldForLag() || s.awaitsLastStep():", "case false:",
 		indexStory("TestABuildDoesNotOutrunTheLink")),
 	oneEdit("index pages: give a token from before the definition",
 		"shard/reads/indexes.go", "if x.DefinedAt != 0 {", "if false {",

@@ -88,9 +88,12 @@ def test_a_write_that_is_cancelled_or_closed_on_has_its_doubt() -> None:
 
 
 @pytest.mark.parametrize("timeout", [30, 7200])
-def test_a_process_that_was_frozen_for_an_hour_repeats_no_write(timeout: int, monkeypatch: pytest.MonkeyPatch) -> None:
-    clock = time.monotonic
-    monkeypatch.setattr(time, "sleep", lambda _: monkeypatch.setattr(time, "monotonic", lambda: clock() + 3600))
+@pytest.mark.parametrize("running", ["monotonic", "time"])  # In a machine's sleep only the calendar runs.
+def test_a_process_that_was_frozen_for_an_hour_repeats_no_write(
+    timeout: int, running: str, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    clock = getattr(time, running)
+    monkeypatch.setattr(time, "sleep", lambda _: monkeypatch.setattr(time, running, lambda: clock() + 3600))
     with socket.create_server(("127.0.0.1", 0)) as node, ThreadPoolExecutor(1) as thread:
         db = Client(east=[f"http://127.0.0.1:{node.getsockname()[1]}"], token="t", cluster="c", timeout=timeout)
         write = thread.submit(db.put, "acme", "k", 1)

@@ -244,6 +244,8 @@ export class Cluster {
 /** One request, through all its attempts. */
 class Call {
   readonly #started = performance.now();
+  // The monotonic clock stands still while a machine sleeps.
+  readonly #startedOn = Date.now();
   #deadline: number;
   /** A retry that the deadline cut short would only turn a plain refusal into an unknown outcome. */
   #lastRetry: number;
@@ -462,7 +464,8 @@ class Call {
     const allStrangers = this.cluster.regions.every((r) => r.urls.every((url) => this.#strangers.includes(url)));
     if (allStrangers || error instanceof errors.TooLargeError || now + ms > this.#lastRetry) throw error;
     await pause(ms, this.request.signal);
-    if (performance.now() >= this.#deadline) throw error; // The process was frozen.
+    const slept = this.#mayBeApplied && Date.now() - this.#startedOn >= keyProtectsMs;
+    if (slept || performance.now() >= this.#deadline) throw error; // The process was frozen.
   }
 }
 

@@ -135,12 +135,16 @@ export async function readAfter(
       tokens.forget(tenant, latest);
       continue;
     }
+    if (losesOnlyAPlace(read, latest, answer)) {
+      replaceWithSurvivor(read, latest, answer);
+      continue;
+    }
     if (cutOff(answer)) return report(read, latest, answer);
     if (!served(answer) || answer.unconfirmed) return answer;
     for (let earlier = writes[0]; earlier !== undefined; earlier = writes[0]) {
       const fate = await askAgain(read, answer, earlier);
       if (fate === undefined) break;
-      if (cutOff(fate)) return report(read, earlier, fate, latest);
+      if (cutOff(fate) && !losesOnlyAPlace(read, earlier, fate)) return report(read, earlier, fate, latest);
       // The session does not keep the floor in its place.
       if (latest !== floor || !served(fate)) tokens.forget(tenant, earlier);
       writes.shift();
@@ -211,12 +215,20 @@ async function report(read: Read, write: Write, refusal: Answer, inForce?: Write
   for (const kept of read.tokens.of(read.tenant).toSorted(inOrder)) {
     if (kept === inForce) continue;
     const fate = kept === write ? refusal : await ask(read, refusal.via, false, kept);
-    if (fate && cutOff(fate)) undone.push([kept, fate]);
+    if (fate && cutOff(fate) && !losesOnlyAPlace(read, kept, fate)) undone.push([kept, fate]);
   }
   // Only after the last wait, so that an aborted call drops no report.
   for (const [kept, fate] of undone) replaceWithSurvivor(read, kept, fate);
   if (undone.length > 0 || write !== read.floor) return undone.at(-1)?.[1] ?? refusal;
   throw new TrimmedError("a failover has undone a write that an earlier page showed; begin the list again");
+}
+
+/**
+ * Whether a stranded token may be anybody's write, and only stands for earlier ones.
+ * Those have outlasted a takeover, so both regions have them.
+ */
+function losesOnlyAPlace({ floor }: Read, write: Write, { error }: Answer): boolean {
+  return write.span === "" && write.seq > 0 && write !== floor && error?.code === "stranded";
 }
 
 /** The last token also stood for earlier writes that survive, which a replica that lags may still lack. */

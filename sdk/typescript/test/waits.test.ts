@@ -53,18 +53,22 @@ test("a stall of the program is not the node's silence", async (t) => {
   assert.equal(requests, 1);
 });
 
-test("a process that was frozen for an hour repeats no write", async (t) => {
-  let requests = 0;
-  const clock = performance.now.bind(performance);
-  const { db } = await standIn(t, (request, response) => {
-    if (++requests === 1) return request.socket.destroy();
-    // The client then pauses for half a second or more.
-    setTimeout(() => t.mock.method(performance, "now", () => clock() + 3_600_000), 100);
-    return response.writeHead(429, { "homeport-cluster": "c" }).end('{"code": "overloaded", "detail": ""}');
+// In a machine's sleep only the calendar runs.
+const clocks: Record<string, { now(): number }> = { "its own clock": performance, "the calendar": Date };
+for (const [name, running] of Object.entries(clocks)) {
+  test(`a process that was frozen for an hour of ${name} repeats no write`, async (t) => {
+    let requests = 0;
+    const clock = running.now.bind(running);
+    const { db } = await standIn(t, (request, response) => {
+      if (++requests === 1) return request.socket.destroy();
+      // The client then pauses for half a second or more.
+      setTimeout(() => t.mock.method(running, "now", () => clock() + 3_600_000), 100);
+      return response.writeHead(429, { "homeport-cluster": "c" }).end('{"code": "overloaded", "detail": ""}');
+    });
+    await assert.rejects(db.put("acme", "k", 1, { timeoutMs: 7_200_000 }), { outcomeUnknown: true });
+    assert.equal(requests, 2);
   });
-  await assert.rejects(db.put("acme", "k", 1, { timeoutMs: 7_200_000 }), { outcomeUnknown: true });
-  assert.equal(requests, 2);
-});
+}
 
 test("a slow lookup is no silence", async (t) => {
   const lookup = t.mock.method(dns, "lookup", () => sleep(3100, [{ address: "127.0.0.1", family: 4 }]));

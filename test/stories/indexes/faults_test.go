@@ -99,6 +99,24 @@ func TestAnIndexThatWasReadyRefusesADuplicateAfterATakeover(t *testing.T) {
 	awaitState(c, West, "seats", pb.IndexReady)
 }
 
+func TestAShortBuildIsNotReadyWhileATakeoverCouldUndoIt(t *testing.T) {
+	for _, records := range []int{0, 10} {
+		t.Run(fmt.Sprint(records), func(t *testing.T) {
+			c := shop(t)
+			if records > 0 {
+				seatMany(c, records)
+			}
+			c.Must(East, define("safe", false, "/seat"))
+			Equal(c, "the state once it is answered", c.Tenant(East, "acme").Index("safe").GetState(), pb.IndexReady)
+			c.Sever()
+			c.Expect(pb.Code_CODE_UNAVAILABLE, East, define("seats", true, "/seat"))
+			Equal(c, "the state in the cut", c.Tenant(East, "acme").Index("seats").GetState(), pb.IndexBuilding)
+			c.Heal()
+			awaitState(c, East, "seats", pb.IndexReady)
+		})
+	}
+}
+
 func TestARivalTakeoverKeepsWhatTheFirstSurvivorDefined(t *testing.T) {
 	c := TwoSitesWithATenantEach(t)
 	seatMany(c, 50)
@@ -322,4 +340,21 @@ func TestIndexesWaitForTheUpgrade(t *testing.T) {
 	c.Upgrade()
 	c.Insist(West, define("seats", false, "/seat"), "")
 	wantScan(c, "seats")
+}
+
+func TestExpiryGoesOnWhileABacklogDrains(t *testing.T) {
+	c := withCarts(t)
+	c.Converge()
+	c.Cut()
+	fill(c, "acme", 400)
+	c.NarrowLink(50_000)
+	c.Heal()
+	for range 3 {
+		c.Must(East, cart(c, "due", 0))
+		for end := c.Now() + time.Minute; c.Tenant(East, "acme").Records > 400*100 && c.Now() < end; {
+			c.Run(time.Second)
+		}
+		Equal(c, "the records", c.Tenant(East, "acme").Records, 400*100)
+	}
+	Equal(c, "that a backlog is left", c.Status(East).Link.BacklogEvents > 3, true)
 }

@@ -183,6 +183,7 @@ func (w *indexWriter) settleOne(c *Change, tenant string, also keyspace.Identity
 			continue
 		}
 		w.appendPlan(c, p, step)
+		c.awaitDelivery(tenant, c.ShardState.Outbox.End) // Until then a read calls its index `building`.
 		return true
 	}
 	if crowded != nil && c.Err == nil {

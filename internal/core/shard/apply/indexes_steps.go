@@ -254,9 +254,14 @@ func (c *Change) mayStep(tenant string, x *shardpb.Index) bool {
 	if x.BuiltAt == 0 || c.isShared(x.BuiltIn, x.BuiltAt) || c.ShardState.ForkOpen() {
 		return isUnfinished(x)
 	}
-	c.lowerCursor(&c.State.BuiltFrom, tenant)
-	c.State.BuiltThrough, c.Restated = max(c.State.BuiltThrough, x.BuiltAt), true
+	c.awaitDelivery(tenant, x.BuiltAt)
 	return false
+}
+
+// awaitDelivery has the leader record as soon as the other region has an entry, and then look at the tenant's indexes.
+func (c *Change) awaitDelivery(tenant string, offset uint64) {
+	c.lowerCursor(&c.State.BuiltFrom, tenant)
+	c.State.BuiltThrough, c.Restated = max(c.State.BuiltThrough, offset), true
 }
 
 // BuildsAreSafe reports whether the indexes that wait for the other region may go on, given how far that has the

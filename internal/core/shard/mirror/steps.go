@@ -109,7 +109,7 @@ func (s *stream) stepIndexes() {
 		s.shard.PublishDelivery()
 	}
 	switch now := s.m.Now(); {
-	case s.heldForLag():
+	case s.heldForLag() || s.awaitsLastStep():
 	case s.shard.BuildingDue():
 		s.stepCosting(shard.IndexStepCost, s.shard.IndexStep)
 	case s.shard.ClearingDue() && now >= s.sweep.notBefore:
@@ -129,9 +129,11 @@ func (s *stream) chargeStep(command *shardpb.Command, bytes int) {
 	}
 }
 
-// heldForLag reports whether a step that adds to the outbox must wait for the link, as a flood of writes would. While
-// the shard has a backlog its entries are not counted, so each step waits for the one before.
-func (s *stream) heldForLag() bool {
-	uncounted := !s.counted.keepsUp && s.steppedThrough > s.delivered
-	return s.flowing() && (uncounted || s.mirror.admission.HoldsSteps())
+// heldForLag reports whether a step that adds to the outbox must wait for the link, as a flood of writes would.
+func (s *stream) heldForLag() bool { return s.flowing() && s.mirror.admission.HoldsSteps() }
+
+// awaitsLastStep holds a build while its shard has a backlog, whose entries are not counted. An expiry has a time to
+// keep, and goes on then as clients' deletes do.
+func (s *stream) awaitsLastStep() bool {
+	return s.flowing() && !s.counted.keepsUp && s.steppedThrough > s.delivered
 }

@@ -124,3 +124,21 @@ func spanOfIndex(q *pb.ListRequest, x *shardpb.Index) (index.Span, *pb.Error) {
 	}
 	return span.From([]byte(row), q.Reverse), nil
 }
+
+// describeIndexes calls none ready while an automatic failover could undo its definition. A short build ends with that
+// entry, and only the answer to its own request has waited.
+func (r *Reading) describeIndexes(tenant string, t *keyspace.Row) []*pb.Index {
+	described, logs := r.DescribeIndexes(tenant, t), r.View.ShardState
+	if len(described) == 0 {
+		return nil
+	}
+	all := r.IndexesOf(tenant)
+	for _, shown := range described {
+		x := keyspace.IndexNamed(all, shown.Name)
+		if shown.State == pb.IndexReady && x.GetDefinedIn() == logs.Region &&
+			x.DefinedAt > logs.SafeThrough(logs.Region, r.View.Delivered, logs.Region.Other()) {
+			shown.State = pb.IndexBuilding
+		}
+	}
+	return described
+}

@@ -33,7 +33,7 @@ func (r *Reading) listTenants(q *pb.ListTenantsRequest) *pb.Response {
 		case name == keyspace.Uncreated || t.Deleted || q.Owner.Valid() && t.Owner != q.Owner:
 		case p.Take(0):
 			item := r.shard.DescribeTenant(name, t)
-			item.Indexes = r.DescribeIndexes(name, t)
+			item.Indexes = r.describeIndexes(name, t)
 			for _, x := range item.Indexes {
 				p.Bytes -= x.SizeVT()
 			}

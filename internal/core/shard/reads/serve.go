@@ -311,7 +311,7 @@ func (r *Reading) presentTenant(q *pb.GetTenantRequest) *pb.Response {
 	}
 	r.preferLeader() // so that whoever has just moved or written the tenant sees it
 	t := r.shard.DescribeTenant(q.Tenant, reached)
-	t.History, t.Indexes = r.EpochChanges(q.Tenant), r.DescribeIndexes(q.Tenant, reached)
+	t.History, t.Indexes = r.EpochChanges(q.Tenant), r.describeIndexes(q.Tenant, reached)
 	if q.Latest {
 		t.Token, t.Numbers = r.token(q.Tenant, reached), r.HighestNumber(q.Tenant, reached, r.View.ShardState)
 	}

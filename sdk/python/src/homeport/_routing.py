@@ -249,6 +249,7 @@ class _Call:
         self._request = request
         self._pinned = pinned
         self._started = time.monotonic()
+        self._started_on = time.time()  # The monotonic clock stands still while a machine sleeps.
         self._deadline = self._started + request.timeout
         # A retry that the deadline cut short would only turn a plain refusal into an unknown outcome.
         self._last_retry = self._deadline - min(_LAST_CHANCE, request.timeout / 4)
@@ -453,7 +454,8 @@ class _Call:
         if hopeless or now + pause > self._last_retry:
             raise error
         yield Pause(pause)
-        if time.monotonic() >= self._deadline:  # The process was frozen.
+        slept = self._may_be_applied and time.time() - self._started_on >= _KEY_PROTECTS
+        if slept or time.monotonic() >= self._deadline:  # The process was frozen.
             raise error
 
 

@@ -43,6 +43,11 @@ class Write(NamedTuple):
     span: str
     token: str
 
+    @property
+    def only_a_place(self) -> bool:
+        """Whether it stands for earlier writes, and may itself be anybody's."""
+        return self.span == "" and self.seq > 0
+
     def stands_for(self, other: "Write") -> bool:
         """Whether this survives only if the other does, and then comes no earlier. A tenant's creation has seq 0."""
         if other.seq == 0:
@@ -145,6 +150,9 @@ def read_after(
         if _of_deleted_tenant(answer) and latest != floor:
             tokens.forget(tenant, latest)
             continue
+        if _loses_only_a_place(read, latest, answer):
+            _replace_with_survivor(tokens, tenant, latest, answer)
+            continue
         if _cut_off(answer):
             return (yield from _report(read, latest, answer))
         if not _served(answer) or answer.unconfirmed:
@@ -153,7 +161,7 @@ def read_after(
             fate = yield from _ask_again(read, answer, earlier)
             if fate is None:
                 break
-            if _cut_off(fate):
+            if _cut_off(fate) and not _loses_only_a_place(read, earlier, fate):
                 return (yield from _report(read, earlier, fate, in_force=latest))
             if latest != floor or not _served(fate):  # The session does not keep the floor in its place.
                 tokens.forget(tenant, earlier)
@@ -230,13 +238,18 @@ def _report(read: _Read, write: Write, refusal: Answer, in_force: Write | None =
         if kept == in_force:
             continue
         fate = refusal if kept == write else (yield from _ask(read, refusal.via, False, kept))
-        if fate is not None and _cut_off(fate):
+        if fate is not None and _cut_off(fate) and not _loses_only_a_place(read, kept, fate):
             undone.append((kept, fate))
     for kept, fate in undone:  # only after the last wait, so that a cancelled call drops no report
         _replace_with_survivor(read.tokens, read.tenant, kept, fate)
     if undone or write != read.floor:
         return undone[-1][1] if undone else refusal
     raise TrimmedError("a failover has undone a write that an earlier page showed; begin the list again")
+
+
+def _loses_only_a_place(read: _Read, write: Write, answer: Answer) -> bool:
+    """The writes that such a token stands for have outlasted a takeover, so both regions have them."""
+    return write.only_a_place and write != read.floor and answer.error is not None and answer.error.code == "stranded"
 
 
 def _replace_with_survivor(tokens: Tokens, tenant: str, write: Write, refusal: Answer) -> None:
