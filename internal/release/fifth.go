@@ -52,3 +52,8 @@ const Detours = fifth
 
 // NumbersPassEachBreak raises a tenant's shift for each takeover and raise, and not only for the last since its number.
 const NumbersPassEachBreak = fifth
+// ChecksPlaced has a commit's entry say which write it found in each record that it only checked.
+const ChecksPlaced = fifth
+
+// TwinsKeptApart files and replays each of several equal writes of one millisecond that a returning disk brings.
+const TwinsKeptApart = fifth

@@ -211,7 +211,7 @@ var mutants = []mutant{
 	},
 	{
 		"take an older use of a key for a retry",
-		[]edit{{"shard/rules/ledger_same_key.go", "return s.IsOlderUse(r, item, now) || ", "return "}},
+		[]edit{{"shard/rules/ledger_same_key.go", "if s.IsOlderUse(r, item, now) || ", "if "}},
 		catcher{"test/stories/retries", "TestAnOlderUseOfAKeySupersedesNoStrandedWrite"},
 	},
 	{

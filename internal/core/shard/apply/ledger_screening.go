@@ -15,11 +15,12 @@ import (
 //   - A write that checks the ETag of a stranded write, which was made again with another result (the same file).
 //   - The retry of a write that 0.2.0 let another tenant's commit resolve (rules/ledger_resolves.go).
 //
-// Release 0.4.0 makes three others:
+// Release 0.4.0 makes four others:
 //
 //   - An add whose guard rests on an override that it did not mark (rules/ledger_overrides.go).
 //   - A write that undoes what another branch's guarded add has left (the same file).
 //   - A stranded replay whose verdict of `quota` hides the conflict of its original (rules/ledger_verdict.go).
+//   - A replay that closes an equal write of the same millisecond (rules/ledger_twins.go).
 //
 // Until an upgrade is finished, replicas must apply commands as the earlier release does. So a leader first rehearses
 // each command that could make such a write, and proposes only what the rehearsal allows, and only if no other decision
@@ -55,6 +56,10 @@ func (h *Rehearsal) Screen(request *pb.Request) (found Screening, screened bool)
 	case *pb.Request_Resolve:
 		name, _, _ := ledger.ParseID(body.Resolve.Id)
 		item := h.OpenItem(name)
+		if item != nil && h.HasOpenTwin(item) {
+			return Screening{Refusal: pb.Errorf(pb.Code_CODE_PRECONDITION_FAILED, "the ledger has an equal write of the "+
+				"same millisecond, which this replay would close unmade; finish the upgrade, and then replay both")}, true
+		}
 		if item == nil || !h.mayBeMisjudged(item) {
 			return Screening{}, true // If the item is damaged, its replay has the same trouble.
 		}

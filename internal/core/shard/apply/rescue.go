@@ -49,7 +49,11 @@ func (l *ledgerWriter) wasRescued(c *Change, item *shardpb.Item) bool {
 	names := slices.Concat(l.findSameKeyItems(c, keyspace.HashKey(tenant, rules.ReplayKey(item))), c.WatchOf(tenant).Creations)
 	return slices.ContainsFunc(names, func(name []byte) bool {
 		var other shardpb.Item
-		return c.Load(c.Item(name), &other) && (ledger.RequestOf(other.Write) == ledger.RequestOf(item.Write) || other.State == ledger.Open && SameCreation(&other, item))
+		if !c.Load(c.Item(name), &other) {
+			return false
+		}
+		sameRequest := ledger.RequestOf(other.Write) == ledger.RequestOf(item.Write) && !c.AreTwins(&other, item)
+		return sameRequest || other.State == ledger.Open && SameCreation(&other, item)
 	})
 }
 

@@ -85,9 +85,13 @@ func (s *Source) Original(item *shardpb.Item) *shardpb.Item {
 	return item
 }
 
-// Different reports whether two items of one key are known to stand for different writes. Rescued items are requests, which may repeat each other.
+// Different reports whether two items of one key are known to stand for different writes. Rescued items are
+// requests, which may repeat each other, unless they are twins.
 func (s *Source) Different(a, b *shardpb.Item) bool {
 	a, b = s.Original(a), s.Original(b)
+	if s.AreTwins(a, b) {
+		return true
+	}
 	if WrittenBefore(b, a) {
 		a, b = b, a
 	}
@@ -220,7 +224,10 @@ func (s *Source) judgeListed(item *shardpb.Item, now present) Verdict {
 // isOtherUse reports whether an idempotency record is of a use of an item's key that neither repeats the item nor has taken the key
 // from it: a write from before the item, or the replay of a different write of its branch.
 func (s *Source) isOtherUse(r *keyspace.IdempotencyRecord, item *shardpb.Item, now present) bool {
-	return s.IsOlderUse(r, item, now) || slices.ContainsFunc(s.remadeBy(item.Write.Tenant, r.Seq), func(remade *shardpb.Item) bool {
+	if s.IsOlderUse(r, item, now) || s.replayedTwinAt(r.Seq, item) {
+		return true
+	}
+	return slices.ContainsFunc(s.remadeBy(item.Write.Tenant, r.Seq), func(remade *shardpb.Item) bool {
 		return remade.State == ledger.Replayed && s.Different(remade, item) &&
 			(r.Fingerprint == item.Write.Fingerprint || WrittenBefore(s.Original(remade), s.Original(item)))
 	})
