@@ -10,6 +10,17 @@
 
 Its ETag at first went by its own record alone, and so matched a commit that had been forced over another. It now fails on a replay that put, deleted, merged or checked any other record. An add elsewhere does not count, so a reservation and its cancellation still replay.
 
-**Test.** `test/stories/ledger/forced_chains_test.go`.
+**Needless refusals.** [The rule that replaced this one](../decisions/a-replay-never-makes-a-guard-true.md) refused sound commits in three ways, which are mended.
+
+- A client wrote a record after its branch's write had been replayed, with marks. Those marks already say whether it overrode anything. The first narrowing also trusted the replay of a stranded retry, and the enumeration showed 12 double restocks for that.
+- A put that only *another* branch had found was taken for the item's own (seeds 62008500169 and 20012007501011).
+- A retried add from before its tenant was watched passed for a put (62001500133 and 60607501070).
+
+A mark still outlives a client's later write, and must: a client that adds a memo to a wrongly reopened order puts the same status again.
+
+A rescued item took the start of a watch for its fork, though each region ends a watch in its own time. So its guard held in one region and not in the other (20063000500286). It has no fork now.
+Marks that only one region has kept can still give such an item `guard` there and `unknown` in the other. The owner's verdict is the one that a replay meets.
+
+**Test.** `test/stories/ledger/forced_chains_test.go`, `TestAClientsMemoAfterAFaithfulReplaySpoilsNoGuard`, `TestAnotherBranchsPutOfTheStockSpoilsNoGuard`, and those seeds.
 
 **Found by** a tester, which was a model.

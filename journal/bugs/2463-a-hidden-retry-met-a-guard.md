@@ -12,11 +12,14 @@
 The replay of a stranded retry counts as a retry. An earlier branch makes a retry doubtful, as it did an old replay.
 
 **Cost.** Some items that were `written` are `guard`: a cancellation whose order was placed in its own branch, and put again by a client after the replay. The shop's figures in
-[the decision](../decisions/a-replay-never-makes-a-guard-true.md) are unchanged, but in its contested histories 14% fewer cancellations can be replayed. The checker predicts no pass for a guard on such a record.
+[the decision](../decisions/a-replay-never-makes-a-guard-true.md) are unchanged, but in its contested histories 14% fewer cancellations can be replayed. [1570](1570-a-forced-write-meets-the-next-guard.md) has since narrowed that.
 
-**What stands.** A commit that only *checks* a record has no undo of it, so a plain stranded put of that record is not known to be its branch's. Form 1 remains for such a check: `TestAHiddenRetryMeetsNoCheckOfALaterRestock` is expected to fail.
-To close it, filing would have to list every plain put, which a rejoin of millions of them does without.
+**A record that is only checked.** Such a commit has no undo of the record, so a plain stranded put of it was not known to be its branch's, and form 1 remained. The enumeration was then given
+restocks under a check, before and after the cancellation. It found that form, and two that need no retry: the check held on the survivor's own cancellation, or on an earlier branch's replayed one.
 
-**Test.** `TestNoRetryLetsAnOrderBeRestockedTwice`, over every way to prepare and cancel, at levels 4 and 5.
+From level 5 the entry says which write each such check found (`checked_seqs`). An older entry takes any earlier write of its branch for one of that record. And an earlier branch's replay counts as somebody else's write.
+To list every plain put at filing would have slowed a rejoin of millions, and to search the branch would have been quadratic.
+
+**Test.** `TestNoRetryLetsAnOrderBeRestockedTwice`, over every way to prepare and cancel, at levels 4 and 5. `TestNoOrderIsRestockedTwice` and `TestAHiddenRetryMeetsNoCheckOfALaterRestock`.
 
 **Found by** a model, testing on real processes.

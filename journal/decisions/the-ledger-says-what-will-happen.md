@@ -62,4 +62,4 @@ Replicas must apply a replay as 0.3.0 does. So a new leader rehearses it under t
 
 - A client may write between that rehearsal and the entry. So the leader adds `if_current`, which 0.3.0 obeys. A busy stock may then refuse a sound force, which can be repeated.
 - A step of a bulk replay is cut short before such an item, and the next passes over it. To refuse the step would have failed the whole operation.
-- Not covered: a leader that still runs 0.3.0, and two operators who replay or discard the two cancellations within one proposal's time.
+- Not covered: a leader that still runs 0.3.0. Two operators who decided two cancellations within one proposal's time were not, until [2308](../bugs/2308-a-replay-made-a-guard-true-again.md).

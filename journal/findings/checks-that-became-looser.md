@@ -128,3 +128,17 @@ A second reader, which was a model, went through the changes from `a0370cc6` to 
 
 The rest are as strict or stricter. The feed's lag has lost its second of slack and its exemption for pages that are behind. `hasStalledDisk`, `wasCreatedAgainAfterRivals` and the alarms that an upgrade might raise are gone.
 An acknowledged drop of an index must hold, and a later page of a list must say `trimmed` where it said `stranded`.
+
+## The rules for guards, made as strict as the product's
+
+Nobody else has read these.
+
+| Where | Change |
+|---|---|
+| `replayed`, `outlooks` | **Stricter.** A discarded or refused item casts doubt only on later items of its own branch, and only if somebody else has written the record since the fork. A later write casts none on a faithful replay |
+| `restsOnDoubt` | **Looser,** with [the rule](../bugs/2463-a-hidden-retry-met-a-guard.md): an earlier item that is still open casts that doubt too, as does any earlier one on a `check` from before level 5 |
+| `followsGuardedAdd` | **Stricter:** an add, or a merge of other fields, must not be `written`. **Looser,** with [the rule](../bugs/2460-a-later-branch-reopened-an-order.md): a checked record counts, and so does any replay from before level 5 in a tenant with stranded edits |
+| `checkDiscard` | **Looser.** A write whose stranded replay is discarded may itself have been resolved by a commit (seed 60000000060) |
+| `checkGuards` | From `9d6f73e9` it excused an add beneath a failed condition until an upgrade from 0.3.0 was finished, which this page left out. That hid a double restock. The excuse went with [2308](../bugs/2308-a-replay-made-a-guard-true-again.md) |
+
+They are still wider than the product for a retried item, which casts doubt on all that it wrote, and after rivals or lost disks, when a discarded one does too.

@@ -7,7 +7,7 @@ Some hundreds of fresh seeds ran beside the fixes, and two failed. Later changes
 | Seed | Fails at | What the checker says | A lead |
 |---|---|---|---|
 | 60001000021 | `ead88425` | A number was given twice | It has false words and wrong calendars, which the API excepts. One of the two writes is in no log and no ledger |
-| 60000000060 | About `b776f41c` | A write was discarded, and a replay of it was not | The first item may have been resolved by a commit before the second was discarded. The fault would then be the checker's |
+| 60000000060 | About `b776f41c` | A write was discarded, and a replay of it was not | Traced, and the checker's. A commit had resolved the write's item, and its stranded replay was filed later and discarded. Neither was open or made. The seed passes at that commit once the checker allows for that |
 
 ## Not traced
 

@@ -88,6 +88,9 @@ type remakes struct {
 	doubted map[string][]*pb.Op
 	// faithful has, for each record, the stranded write whose replay left it just as that had, if one did.
 	faithful map[string]remake
+	// made has the stranded writes that have been replayed, and writers the branch of each replay of a record.
+	made    map[*write]bool
+	writers map[string][]*line
 }
 
 // remake is a stranded write, and the one that has made it again.
@@ -113,10 +116,14 @@ func (k stockKeeper) note(r remakes, m remake, at stockAt) {
 	}
 	overrides := func(op *pb.Op) bool { return !op.Check && op.Add == nil && op.Key != "" && !asFound[op.Key] }
 	unmarked := m.of.sent < k.marksFrom || m.of.item.GetBeforeUnknown() || m.of.item.GetBeforeOmitted() || k.rivalMayFollow(0)
-	if unmarked || slices.ContainsFunc(ops, overrides) || slices.ContainsFunc(ops, r.restsOnDoubt) {
+	if unmarked || slices.ContainsFunc(ops, overrides) || k.restsOnDoubt(r, m.of) {
 		r.doubtAll(ops)
 	}
+	r.made[m.of] = true
 	for _, op := range ops {
+		if !op.Check {
+			r.writers[op.Key] = append(r.writers[op.Key], m.of.line)
+		}
 		if !op.Check && asFound[op.Key] {
 			r.faithful[op.Key] = m
 		} else if op.Add != nil {
@@ -125,8 +132,41 @@ func (k stockKeeper) note(r remakes, m remake, at stockAt) {
 	}
 }
 
-func (r remakes) restsOnDoubt(op *pb.Op) bool {
-	return slices.ContainsFunc(r.doubted[op.Key], func(change *pb.Op) bool { return looksAt(op, change) })
+// restsOnDoubt reports whether a guard of a stranded write looks at what may have been overridden, or at what both
+// another and a write of its own branch that has had no replay may have written.
+func (k stockKeeper) restsOnDoubt(r remakes, w *write) bool {
+	return slices.ContainsFunc(k.asked(w), func(op *pb.Op) bool {
+		isGuarded := func(change *pb.Op) bool { return change.Key == op.Key && !change.Check && looksAt(op, change) }
+		if slices.ContainsFunc(r.doubted[op.Key], isGuarded) {
+			return true
+		}
+		// Until the upgrade was finished, a check did not say which write it had found.
+		unplaced := op.Check && w.sent < k.marksFrom
+		mayHaveWritten := func(earlier *write) bool {
+			return unplaced || earlier == nil ||
+				!r.made[earlier] && slices.ContainsFunc(k.askedOrOps(earlier), isGuarded)
+		}
+		return slices.ContainsFunc(w.line.writes[:w.seq-w.line.fork-1], mayHaveWritten) && k.othersWrote(r, w, op.Key)
+	})
+}
+
+func (k stockKeeper) askedOrOps(w *write) []*pb.Op {
+	if asked := k.asked(w); asked != nil {
+		return asked
+	}
+	return w.ops
+}
+
+// othersWrote reports whether a record has had any write since a stranded one's branch left the trunk, but for replays
+// of that branch.
+func (k stockKeeper) othersWrote(r remakes, w *write, key string) bool {
+	isAnothers := func(v version) bool {
+		since := v.seq() > w.line.fork || v.write.epoch > w.epoch
+		of := k.replayedFrom(v.write)
+		return since && (of == nil || of.line != w.line)
+	}
+	return slices.ContainsFunc(k.trunk.versions[key], isAnothers) ||
+		slices.ContainsFunc(r.writers[key], func(l *line) bool { return l != w.line })
 }
 
 // looksAt reports whether an operation's guards may look at what a change has written. It tells fields apart by their
@@ -139,18 +179,14 @@ func looksAt(op, change *pb.Op) bool {
 	case namesETag:
 		return true
 	}
-	var guarded, written []string
+	var guarded []string
 	if isBounded(op) && change.Add == nil {
 		guarded = append(guarded, outermost(op.Add.Path))
 	}
 	for _, pointer := range namesIn(op.If) {
 		guarded = append(guarded, outermost(pointer))
 	}
-	if change.Merge {
-		written = namesIn(change.Value)
-	} else {
-		written = []string{outermost(change.GetAdd().GetPath() + change.GetNext().GetPath())}
-	}
+	written := namesWritten(change)
 	return slices.ContainsFunc(guarded, func(name string) bool { return name == "" || slices.Contains(written, name) })
 }
 
@@ -177,17 +213,21 @@ func isBounded(op *pb.Op) bool {
 }
 
 // doubt turns the pass of such a commit into no verdict.
-func (r remakes) doubt(o outcome, ops []*pb.Op) outcome {
-	if o == pass && hasAdd(ops) && slices.ContainsFunc(ops, r.restsOnDoubt) {
+func (k stockKeeper) doubt(r remakes, o outcome, w *write) outcome {
+	if o == pass && hasAdd(k.asked(w)) && k.restsOnDoubt(r, w) {
 		return unsure
 	}
 	return o
 }
 
-// replayed returns the remakes of the items that have been made again. It doubts the other closed items, and the
-// replays that it cannot place on the trunk.
+// replayed returns the remakes of the items that have been made again. It doubts the retried ones, and the replays
+// that it cannot place on the trunk.
 func (k stockKeeper) replayed() remakes {
-	made := remakes{doubted: map[string][]*pb.Op{}, faithful: map[string]remake{}}
+	made := remakes{
+		doubted: map[string][]*pb.Op{}, faithful: map[string]remake{},
+		made: map[*write]bool{}, writers: map[string][]*line{},
+	}
+	branchesKnown := !k.partlyKnown() && !k.rivalMayFollow(0)
 	replays := map[*pb.StrandedWrite]bool{}
 	var placed []remake
 	for _, w := range k.trunk.writes {
@@ -201,6 +241,7 @@ func (k stockKeeper) replayed() remakes {
 	for _, item := range slices.Concat(k.ledger, k.requests) {
 		switch {
 		case item.State == pb.StrandedState_STRANDED_STATE_OPEN || replays[item]:
+		case item.State == pb.StrandedState_STRANDED_STATE_DISCARDED && branchesKnown:
 		case len(item.Asked) > 0:
 			made.doubtAll(item.Asked)
 		default:
@@ -209,11 +250,6 @@ func (k stockKeeper) replayed() remakes {
 	}
 	for _, m := range placed {
 		k.note(made, m, func(key string) (version, bool) { return k.trunk.at(key, m.by.seq-1) })
-	}
-	for key, m := range made.faithful { // A later write may hide what the replay was made over.
-		if last, _ := k.trunk.at(key, k.trunk.end()); last.write != m.by {
-			made.doubtAll(slices.DeleteFunc(slices.Clone(k.asked(m.of)), func(op *pb.Op) bool { return op.Key != key }))
-		}
 	}
 	return made
 }
@@ -269,9 +305,9 @@ func (k stockKeeper) outlooks() map[*write]outlook {
 			first, known = false, false
 			continue
 		}
-		o := outlook{now: madeNow.doubt(k.judgeGuards(k.asked(w), now, hasAdd(k.asked(w))), k.asked(w)), first: first}
+		o := outlook{now: k.doubt(madeNow, k.judgeGuards(k.asked(w), now, hasAdd(k.asked(w))), w), first: first}
 		if known {
-			o.inTurn = madeInTurn.doubt(k.judgeGuards(k.asked(w), inTurn, hasAdd(k.asked(w))), k.asked(w))
+			o.inTurn = k.doubt(madeInTurn, k.judgeGuards(k.asked(w), inTurn, hasAdd(k.asked(w))), w)
 		}
 		outlooks[w], first = o, false
 		alone := len(k.itemsLike(w)) == 1 && len(item.Resolves) == 0 && !k.mayBeExcluded(item)
@@ -279,8 +315,6 @@ func (k stockKeeper) outlooks() map[*write]outlook {
 		if known && o.inTurn == pass {
 			k.note(madeInTurn, remake{w, w}, inTurn)
 			k.force(w, inTurn, forced)
-		} else {
-			madeInTurn.doubtAll(k.asked(w))
 		}
 	}
 	return outlooks
@@ -319,20 +353,56 @@ func (k stockKeeper) checkForecast(w *write, o outlook, surelyWritten bool) {
 	}
 }
 
-// followsGuardedAdd reports whether a record has had the replay of another branch's add under a guard, since a
-// stranded write's branch left the trunk. That counts as a later write.
+// followsGuardedAdd reports whether a stranded write would overwrite another branch's replay in a record, which an add
+// of that branch may have guarded since the write's own left the trunk. The add counts as a later write. Until the
+// upgrade was finished its replay left no mark, so any replay from then counts, if the ledger has an add or a merge.
 func (t *tenant) followsGuardedAdd(w *write, key string) bool {
-	writes := func(op *pb.Op) bool { return op.Key == key && !op.Check }
+	onRecord := func(op *pb.Op) bool { return op.Key == key }
 	guards := func(op *pb.Op) bool { return isConditional(op) || isBounded(op) }
-	return slices.ContainsFunc(t.trunk.writes, func(survivor *write) bool {
+	hasEdit := func(item *pb.StrandedWrite) bool { return slices.ContainsFunc(item.Asked, (*pb.Op).Edits) }
+	guarded, overwrites := false, false
+	for _, survivor := range t.trunk.writes {
 		if survivor == nil || survivor.seq <= w.line.fork {
-			return false
+			continue
 		}
 		of := t.replayedItem(survivor)
-		if of == nil || of.line == w.line {
-			return false
+		if of == nil {
+			continue
+		}
+		guarded = guarded || of.sent < t.marksFrom && slices.ContainsFunc(t.ledger, hasEdit)
+		if of.line == w.line {
+			continue
 		}
 		asked := of.item.Asked
-		return hasAdd(asked) && slices.ContainsFunc(asked, guards) && slices.ContainsFunc(asked, writes)
+		guarded = guarded || hasAdd(asked) && slices.ContainsFunc(asked, guards) && slices.ContainsFunc(asked, onRecord)
+		overwrites = overwrites || mayOverwrite(changesOf(w.item, key), changesOf(of.item, key))
+	}
+	return guarded && overwrites
+}
+
+// changesOf returns an item's changes of a record, as they were sent.
+func changesOf(item *pb.StrandedWrite, key string) []*pb.Op {
+	ops := slices.Clone(item.Asked)
+	if len(ops) == 0 {
+		ops = opsOf(item)
+	}
+	return slices.DeleteFunc(ops, func(op *pb.Op) bool { return op.Key != key || op.Check })
+}
+
+// mayOverwrite reports whether some changes of a record may set what earlier ones have written. An add sets nothing.
+func mayOverwrite(changes, earlier []*pb.Op) bool {
+	return slices.ContainsFunc(changes, func(change *pb.Op) bool {
+		return change.Add == nil && slices.ContainsFunc(earlier, func(other *pb.Op) bool {
+			isShared := func(name string) bool { return slices.Contains(namesWritten(other), name) }
+			return change.Replaces() || other.Replaces() || slices.ContainsFunc(namesWritten(change), isShared)
+		})
 	})
+}
+
+// namesWritten returns the outermost names of the fields that an edit writes.
+func namesWritten(edit *pb.Op) []string {
+	if edit.Merge {
+		return namesIn(edit.Value)
+	}
+	return []string{outermost(edit.GetAdd().GetPath() + edit.GetNext().GetPath())}
 }

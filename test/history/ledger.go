@@ -130,7 +130,10 @@ func (t *tenant) checkDiscard(w *write) {
 	}
 	for _, other := range t.writes {
 		replays := sent == 1 && !other.expired && contentOf(other.ops) == content
-		if replays && other.item.GetState() != pb.StrandedState_STRANDED_STATE_DISCARDED {
+		state := other.item.GetState()
+		// A commit may have taken the write's place before its replay reached the ledger.
+		displaced := state == pb.StrandedState_STRANDED_STATE_SUPERSEDED && t.mayBeDisplaced(other.item)
+		if replays && state != pb.StrandedState_STRANDED_STATE_DISCARDED && !displaced {
 			t.violate(ruleResolution, "a write was discarded, and a replay of it was not", w.item, other)
 		}
 	}

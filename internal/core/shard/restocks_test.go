@@ -118,15 +118,35 @@ type conduct struct{ prepares, cancels bool }
 
 var conducts = []conduct{{}, {prepares: true}, {cancels: true}, {prepares: true, cancels: true}}
 
+// restocking is where a cancellation has its add.
+type restocking string
+
+const (
+	atOnce      restocking = "at once"
+	thenPut     restocking = "at once, and then the order is put again"
+	checkBefore restocking = "beforehand, under a check that the order is packed"
+	checkAfter  restocking = "afterwards, under a check that the order is cancelled"
+)
+
 // orderHistory has two branches that a takeover strands in turn, and the one that survives.
 type orderHistory struct {
 	closing   closing
 	preparing preparing
 	branches  [3]conduct
+	restocks  restocking
 }
 
 func (h orderHistory) String() string {
-	return fmt.Sprintf("prepared by %s, closed by %s, in branches %+v", h.preparing.name, h.closing.name, h.branches)
+	return fmt.Sprintf("prepared by %s, closed by %s, restocked %s, in branches %+v",
+		h.preparing.name, h.closing.name, h.restocks, h.branches)
+}
+
+// restockingIn returns how a branch restocks. Only one that has packed the order can check that.
+func (h orderHistory) restockingIn(b conduct) restocking {
+	if h.restocks == checkBefore && !b.prepares {
+		return atOnce
+	}
+	return h.restocks
 }
 
 func (h orderHistory) count(branches int) (commits, cancellations int) {
@@ -137,6 +157,9 @@ func (h orderHistory) count(branches int) (commits, cancellations int) {
 		if b.cancels {
 			commits++
 			cancellations++
+		}
+		if b.cancels && h.restockingIn(b) != atOnce {
+			commits++
 		}
 	}
 	return commits, cancellations
@@ -154,12 +177,25 @@ func (h orderHistory) canHappenOnce() bool {
 }
 
 func allOrderHistories() (all []orderHistory) {
+	const closingsOfStatus = 3
+	packings := slices.DeleteFunc(slices.Clone(preparings), func(p preparing) bool { return p.status != "packed" })
+	all = orderHistories(atOnce, closings, preparings)
+	for _, restocks := range []restocking{thenPut, checkBefore, checkAfter} {
+		all = append(all, orderHistories(restocks, closings[:closingsOfStatus], packings)...)
+	}
+	return all
+}
+
+func orderHistories(restocks restocking, closings []closing, preparings []preparing) (all []orderHistory) {
+	const mostItems = 5
 	for _, closing := range closings {
 		for _, preparing := range preparings {
 			for i := range len(conducts) * len(conducts) * len(conducts) {
-				h := orderHistory{closing, preparing, [3]conduct{conducts[i%4], conducts[i/4%4], conducts[i/16]}}
+				branches := [3]conduct{conducts[i%4], conducts[i/4%4], conducts[i/16]}
+				h := orderHistory{closing, preparing, branches, restocks}
+				items, _ := h.count(2)
 				_, cancellations := h.count(3)
-				if h.branches[0] != (conduct{}) && cancellations > 0 && h.canHappenOnce() {
+				if branches[0] != (conduct{}) && cancellations > 0 && items <= mostItems && h.canHappenOnce() {
 					all = append(all, h)
 				}
 			}
@@ -182,7 +218,8 @@ func (h orderHistory) act(l *lone, branch int, s shelf, etag string) (places []p
 		return places
 	}
 	closing := h.closing.op(s, seen)
-	ops := []*pb.Op{closing, addOp(s.stock(), "/n", 1)}
+	restock := addOp(s.stock(), "/n", 1)
+	ops := []*pb.Op{closing, restock}
 	if does.prepares && h.preparing.undoing != nil {
 		closing.If, closing.IfMatch, closing.IfAbsent = nil, nil, false
 		if closing.Add != nil {
@@ -190,8 +227,20 @@ func (h orderHistory) act(l *lone, branch int, s shelf, etag string) (places []p
 		}
 		ops = slices.Insert(ops, 0, h.preparing.undoing(s))
 	}
-	made := l.makeUnder("", ops...)
-	return append(places, placeInOrder{made.Epoch, made.Seq})
+	isIn := func(status string) *pb.Op {
+		return under(fmt.Sprintf(`{"/status":%q}`, status), &pb.Op{Key: s.order(), Check: true})
+	}
+	commits := map[restocking][][]*pb.Op{
+		atOnce:      {ops},
+		thenPut:     {ops, {putOp(s.order(), `{"status":"cancelled","note":1}`)}},
+		checkBefore: {{isIn("packed"), restock}, {closing}},
+		checkAfter:  {{closing}, {isIn("cancelled"), restock}},
+	}
+	for _, ops := range commits[h.restockingIn(does)] {
+		made := l.makeUnder("", ops...)
+		places = append(places, placeInOrder{made.Epoch, made.Seq})
+	}
+	return places
 }
 
 // askUnder is ask for a caller with a name, as every caller of a node has.
@@ -244,10 +293,11 @@ type orderTrial struct {
 // trialsOf returns a history with each way to decide on it. Unless all are asked for, it takes those that go by the
 // ledger's order, and a part of the rest that differs from one history to the next.
 func trialsOf(h orderHistory, nth int) []*orderTrial {
-	const sampled = 60
 	items, _ := h.count(2)
+	parts := orderedParts(items, nil)
+	sampled := max(60, len(parts))
 	trials := []*orderTrial{{orderHistory: h, decisions: decisions{bulk: true}}}
-	for i, replayed := range orderedParts(items, nil) {
+	for i, replayed := range parts {
 		for _, force := range []bool{false, true} {
 			inOrder := force && len(replayed) == items && slices.IsSorted(replayed)
 			if *everyOrder || inOrder || (i+nth)%sampled == 0 {
@@ -309,8 +359,9 @@ func (trial *orderTrial) judge(owner *lone, level release.Level) string {
 	own, _ := trial.count(1)
 	inOrder := trial.bulk || len(trial.replayed) == own && slices.IsSorted(trial.replayed)
 	restockedByReplay := stock == `{"n":1}` && !trial.branches[2].cancels
+	mayStopHalfway := trial.restocks == checkBefore && !trial.bulk
 	switch {
-	case !trial.force && restockedByReplay && trial.isOpen(owner):
+	case !trial.force && restockedByReplay && !mayStopHalfway && trial.isOpen(owner):
 		return "replays without force left its order open, with the goods restocked"
 	case stock != `{"n":0}` && stock != `{"n":1}`:
 		return "its order was restocked more than once"
@@ -334,17 +385,22 @@ func TestNoOrderIsRestockedTwice(t *testing.T) {
 			const perShard = 50
 			batches := slices.Collect(slices.Chunk(bulk, perShard))
 			for _, trials := range slices.AppendSeq(batches, slices.Chunk(single, perShard)) {
-				owner := runTrials(t, level, trials)
-				for _, trial := range trials {
-					if owner.get(trial.shelf.stock()) == `{"n":1}` && !trial.branches[2].cancels {
-						restocked++
-					}
-					if why := trial.judge(owner, level); why != "" {
-						if wrong++; wrong <= 10 {
+				t.Run("batch", func(t *testing.T) { // Its shards are freed when it ends.
+					owner := runTrials(t, level, trials)
+					for _, trial := range trials {
+						if owner.get(trial.shelf.stock()) == `{"n":1}` && !trial.branches[2].cancels {
+							restocked++
+						}
+						why := trial.judge(owner, level)
+						if why == "" {
+							continue
+						}
+						wrong++
+						if wrong <= 10 {
 							t.Errorf("%s: %v, %+v", why, trial.orderHistory, trial.decisions)
 						}
 					}
-				}
+				})
 			}
 			t.Logf("%d of %d trials went wrong, and a replay restocked %d", wrong, len(single)+len(bulk), restocked)
 		})

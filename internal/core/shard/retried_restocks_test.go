@@ -2,6 +2,7 @@ package shard
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
@@ -36,6 +37,16 @@ func (l *lone) forceAll() {
 	}
 }
 
+// replayPreparations replays the items that have an idempotency key.
+func (l *lone) replayPreparations(force bool) {
+	for _, item := range l.storedItems() {
+		if item.Write.IdempotencyKey != "" {
+			id := ledger.IDSpelling.EncodeToString(ledger.NameOf(item))
+			l.replayAsLeader(&pb.ResolveRequest{Id: id, Force: force, Brief: true})
+		}
+	}
+}
+
 // retriedStories each take a function that has every trial do something, and return the tenant's owner.
 var retriedStories = map[string]func(east, west *lone, each func(func(retriedTrial))) *lone{
 	"the survivor cancels": func(east, west *lone, each func(func(retriedTrial))) *lone {
@@ -54,6 +65,13 @@ var retriedStories = map[string]func(east, west *lone, each func(func(retriedTri
 		strandIn(3, west, east)
 		east.replayInBulkAsLeader()
 		return east
+	},
+	"the preparation is forced": func(east, west *lone, each func(func(retriedTrial))) *lone {
+		each(func(r retriedTrial) { r.act(east, 0, r.shelf, r.etag) })
+		strandIn(2, east, west)
+		each(func(r retriedTrial) { r.act(west, 2, r.shelf, r.etag) })
+		west.replayPreparations(true)
+		return west
 	},
 	"an earlier branch cancels": func(east, west *lone, each func(func(retriedTrial))) *lone {
 		each(func(r retriedTrial) { r.act(east, 2, r.shelf, r.etag) })
@@ -96,6 +114,42 @@ func TestNoRetryLetsAnOrderBeRestockedTwice(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestAClientsMemoAfterAFaithfulReplaySpoilsNoGuard(t *testing.T) {
+	east, west := peerShardsAt(t, release.Newest)
+	trials := slices.DeleteFunc(openRetriedTrials(east), func(r retriedTrial) bool {
+		return strings.Contains(r.closing.name, "ETag") || r.restocks == checkAfter // A memo is a conflict for those.
+	})
+	east.deliverAll(west)
+	for _, r := range trials {
+		r.act(east, 0, r.shelf, r.etag)
+	}
+	strandIn(2, east, west)
+	west.replayPreparations(false)
+	for _, r := range trials {
+		r.addMemo(west)
+	}
+	west.forceAll()
+	for _, r := range trials {
+		if stock := west.get(r.shelf.stock()); stock != `{"n":1}` {
+			t.Errorf("the stock is %s: %v", stock, r.orderHistory)
+		}
+	}
+}
+
+func TestAnotherBranchsPutOfTheStockSpoilsNoGuard(t *testing.T) {
+	east, west := peerShardsAt(t, release.Newest)
+	east.makeUnder("", putOp("stock", `{"n":5}`))
+	east.deliverAll(west)
+	east.makeUnder("", putOp("stock", `{"n":6}`))
+	east.makeUnder("", addOp("stock", "/n", -1))
+	strandIn(2, east, west)
+	west.makeUnder("", addOp("stock", "/n", -2))
+	strandIn(3, west, east)
+	east.makeUnder("", putOp("stock", `{"n":9}`))
+	east.resolve(&pb.ResolveRequest{Id: east.ledger()[2].Id, Force: true})
+	east.wantDocument("stock", `{"n":7}`)
 }
 
 func openRetriedTrials(l *lone) (trials []retriedTrial) {

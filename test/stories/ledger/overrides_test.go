@@ -8,7 +8,6 @@ import (
 
 	"tidewell.dev/homeport/internal/core"
 	pb "tidewell.dev/homeport/proto/homeportv1"
-	"tidewell.dev/homeport/test/knownissue"
 	. "tidewell.dev/homeport/test/stories"
 )
 
@@ -110,7 +109,6 @@ func TestALaterBranchReopensNoOrderWithoutForce(t *testing.T) {
 }
 
 func TestAHiddenRetryMeetsNoCheckOfALaterRestock(t *testing.T) {
-	knownissue.Expect(t, 2463, `stock is {"n":3}`)
 	c, opened := openShop(t)
 	pack := func() *pb.Request { return Put("acme", "order", `{"status":"packed"}`, "pack") }
 	ifPacked := &pb.Op{Key: "order", Check: true, If: []byte(`{"/status":"packed"}`)}
@@ -123,7 +121,6 @@ func TestAHiddenRetryMeetsNoCheckOfALaterRestock(t *testing.T) {
 }
 
 func TestALaterBranchReopensNoRewrittenOrderBeforeTheUpgrade(t *testing.T) {
-	knownissue.Expect(t, 2460, `order is {"status":"packed"}`)
 	c := NewCluster(t, WithOneLog, AtPreviousLevel)
 	c.Create("acme", East)
 	c.Must(East, Put("acme", "stock", `{"n":1}`, ""))

@@ -8,6 +8,7 @@ import (
 	"tidewell.dev/homeport/internal/core/shard/rules"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 	"tidewell.dev/homeport/internal/edit"
+	"tidewell.dev/homeport/internal/release"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
@@ -26,7 +27,11 @@ func (cm *committer) workOut(c *Change, r *pb.CommitRequest, lost []*shardpb.Los
 	}
 	made, refusal := c.numberAndWorkOut(&w)
 	if refusal == nil {
-		return c.forEntry(&w, made), nil
+		made = c.forEntry(&w, made)
+		if c.Allows(release.ChecksPlaced) {
+			made.Asked.CheckedSeqs = w.CheckedSeqs()
+		}
+		return made, nil
 	}
 	if keyspace.IsStandIn(w.Stored[w.Obstacle]) {
 		c.stopReplay(c.ShardState.Outbox.End)

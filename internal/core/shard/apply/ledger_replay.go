@@ -270,5 +270,7 @@ func (c *Change) workOutAgain(item *shardpb.Item) (rules.Outcome, *pb.Error) {
 					"look at the record, make the write yourself if need be, and discard this", r.Key)
 		}
 	}
-	return c.forEntry(w, made), nil
+	made = c.forEntry(w, made)
+	made.Asked.CheckedSeqs = item.Write.Asked.CheckedSeqs
+	return made, nil
 }

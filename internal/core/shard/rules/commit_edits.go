@@ -84,6 +84,23 @@ func (w *Working) WorkOut() (made Outcome, _ *pb.Error) {
 	return made, failed.Refusal
 }
 
+// CheckedSeqs returns those of Asked, for a commit that has been worked out.
+func (w *Working) CheckedSeqs() (seqs []uint64) {
+	for _, key := range keysOnlyChecked(w.Commit) {
+		seqs = append(seqs, keyspace.ParseRecord(w.Stored[key]).Seq)
+	}
+	return seqs
+}
+
+func keysOnlyChecked(commit *edit.Commit) (keys []string) {
+	for _, r := range commit.Records {
+		if r.LastChange() == nil {
+			keys = append(keys, r.Key)
+		}
+	}
+	return keys
+}
+
 // apply checks each bound before it does the work that the bound is on.
 func (w *Working) apply(r *edit.Record, stored []byte) (document []byte, _ *pb.Error) {
 	if keyspace.IsStandIn(stored) && slices.ContainsFunc(r.Ops, func(op *edit.Op) bool { return NeedsRecord(op.Op) }) {

@@ -43,14 +43,21 @@ func (j Judging) lastListed(key string, m FieldMark) (last keyspace.WritePlace) 
 }
 
 func (j Judging) isUnmadeInBranch(p keyspace.WritePlace) (unmade bool) {
+	j.scanItemsAt(p, func(other *shardpb.Item) bool {
+		unmade = j.earlierInBranch(other) && (other.State == ledger.Open || other.State == ledger.Discarded)
+		return !unmade
+	})
+	return unmade
+}
+
+// scanItemsAt lends a function the tenant's items with an epoch and a seq, for as long as it returns true.
+func (j Judging) scanItemsAt(p keyspace.WritePlace, visit func(*shardpb.Item) bool) {
 	tenant := j.item.Write.Tenant
 	start := j.Item(ledger.Prefix(tenant, p.Epoch, p.Seq))
 	end := j.Item(ledger.Prefix(tenant, p.Epoch, p.Seq+1))
 	j.Scan(start, end, func(_, value []byte) bool {
 		other := &shardpb.Item{}
 		j.Check(other.UnmarshalVTUnsafe(value))
-		unmade = j.Err == nil && j.earlierInBranch(other) && (other.State == ledger.Open || other.State == ledger.Discarded)
-		return !unmade
+		return j.Err == nil && visit(other)
 	})
-	return unmade
 }

@@ -95,10 +95,13 @@ func (s *Source) GuardsAdd(w *shardpb.Entry) bool {
 // asFirstMade returns the judging of the client's own write, if the item is a stranded replay of that.
 func (j Judging) asFirstMade() Judging {
 	original := j.Original(j.item)
-	if original == j.item {
-		return j
+	if original != j.item {
+		j = j.Judging(original, j.WatchOf(original.Write.Tenant))
 	}
-	return j.Judging(original, j.WatchOf(original.Write.Tenant))
+	if ledger.IsRescued(original) { // It left no branch at a takeover, whichever of those a region still watches for.
+		j.fork = 0
+	}
+	return j
 }
 
 // isMarked reports whether a record has got a mark since the item's branch left its tenant's order.
@@ -152,6 +155,9 @@ func (j Judging) isOwnBranch(seq uint64) bool {
 	return slices.ContainsFunc(j.remadeBy(j.item.Write.Tenant, seq), j.earlierInBranch)
 }
 
+// isAnothers reports whether a write came after the fork, and not from the item's branch.
+func (j Judging) isAnothers(seq uint64) bool { return seq > j.fork && !j.isOwnBranch(seq) }
+
 // MarksOfReplay returns those that a loaded item's replay leaves, given its seq and the records that it replaces.
 func (s *Source) MarksOfReplay(item *shardpb.Item, seq uint64, before [][]byte) (changes []*shardpb.MarkChange) {
 	if !s.Allows(release.EveryOverrideMarked) {
@@ -172,20 +178,23 @@ func (s *Source) MarksOfReplay(item *shardpb.Item, seq uint64, before [][]byte) 
 		overridden[i] = !first.isAsFound(i, before)
 		all = all || overridden[i] && !onlyAdds(edited[op.Key])
 	}
-	guardsAdd := s.GuardsAdd(w)
+	leave := func(key string, m FieldMark) {
+		change := s.marking(w.Tenant, key, m, seq)
+		if change.Was.GetReplay() <= TakenOverAt(watch) { // A later one already counts for every branch.
+			changes = append(changes, change)
+		}
+	}
 	for i, op := range w.Ops {
-		var marks []FieldMark
-		if all || overridden[i] {
-			marks = marksWritten(edited[op.Key], IsDelete(op) != (before[i] == nil))
+		if !all && !overridden[i] {
+			continue
 		}
-		if guardsAdd {
-			marks = append(marks, guardedIn(ledger.BranchOf(first.item)))
+		for _, m := range marksWritten(edited[op.Key], IsDelete(op) != (before[i] == nil)) {
+			leave(op.Key, m)
 		}
-		for _, m := range marks {
-			change := s.marking(w.Tenant, op.Key, m, seq)
-			if change.Was.GetReplay() <= TakenOverAt(watch) { // A later one already counts for every branch.
-				changes = append(changes, change)
-			}
+	}
+	if s.GuardsAdd(w) {
+		for _, r := range s.parseAsked(w).Records {
+			leave(r.Key, guardedIn(ledger.BranchOf(first.item)))
 		}
 	}
 	return changes
@@ -200,7 +209,7 @@ func onlyAdds(edits *edit.Record) bool { return edits != nil && !Merges(edits) }
 
 // A later branch may follow the replays of an earlier one (ledger_order.go). But a "packed" that followed a replayed
 // cancellation would leave the order open with its goods restocked, for any client to cancel again. So the replay of a
-// guarded add marks its records, and to other branches it is a later write.
+// guarded add marks its records, also those that it only checks, and to other branches it is a later write.
 
 // guardedIn is the mark of a branch's guarded adds.
 func guardedIn(branch []byte) FieldMark {
@@ -229,11 +238,9 @@ func (j Judging) undoesGuardedAdd(records [][]byte) (key string, undoes bool) {
 			continue
 		}
 		last := j.LastWrite(w.Tenant, op.Key, records[i], j.deletesKnown)
-		foreign := slices.DeleteFunc(j.writesMet(w.Tenant, op.Key, last, edits), func(seq uint64) bool {
-			return seq <= j.fork || j.isOwnBranch(seq)
-		})
-		overwrites := edits == nil || len(foreign) > 0
-		if overwrites && j.isGuardedInOtherBranch(op.Key) || slices.ContainsFunc(foreign, j.isUnmarkedGuardedAdd) {
+		meetsAnothers := slices.ContainsFunc(j.writesMet(w.Tenant, op.Key, last, edits), j.isAnothers)
+		overwrites := edits == nil || meetsAnothers
+		if overwrites && j.isGuardedInOtherBranch(op.Key) || meetsAnothers && j.mayHaveUnmarkedGuardedAdd() {
 			return op.Key, true
 		}
 	}

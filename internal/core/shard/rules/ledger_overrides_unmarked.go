@@ -1,10 +1,12 @@
 package rules
 
 import (
+	"bytes"
 	"slices"
 
 	"tidewell.dev/homeport/internal/core/shard/keyspace"
 	"tidewell.dev/homeport/internal/core/shard/ledger"
+	"tidewell.dev/homeport/internal/core/shard/schema"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 	"tidewell.dev/homeport/internal/edit"
 	pb "tidewell.dev/homeport/proto/homeportv1"
@@ -14,8 +16,9 @@ import (
 // retry, which nobody knows for one when it is made, and a replay below the rule's feature level. Such a write counts
 // as an override unless its branch is all that has written its records since the fork.
 //
-// A later write may hide such a write. So a guard on something that the item's own branch wrote, and that somebody else
-// has written since the fork, never holds: that may be the branch's write, made again over the other.
+// A later write may hide such a write. And a write of the branch that was never made again leaves no mark at all,
+// though another's write may have set the same. So a guard never holds on something that both the item's own branch and
+// somebody else since the fork have written, unless the branch's write has had a replay that marks its overrides.
 
 // restsOnUnmarked reports whether such a write may have overridden what a guard looks at.
 func (j Judging) restsOnUnmarked(op *edit.Op, guarded []FieldMark) bool {
@@ -31,7 +34,8 @@ func (j Judging) restsOnUnmarked(op *edit.Op, guarded []FieldMark) bool {
 			foreign = max(foreign, j.lastForeign(mark))
 		}
 	}
-	if foreign > j.fork && j.branchWrote(op.Key, edits) {
+	othersWrote := foreign > j.fork || slices.ContainsFunc(writers, j.isAnothers)
+	if othersWrote && j.branchWroteUnmarked(op.Key, edits) {
 		return true
 	}
 	// An ETag matches only the very document that it names (holdsRemakeOf).
@@ -39,37 +43,80 @@ func (j Judging) restsOnUnmarked(op *edit.Op, guarded []FieldMark) bool {
 		item := j.replayedAt(seq)
 		return item != nil && !marksOverrides(item) && predatesOverrideMarks(item) && !NamesETag(op.Op)
 	}
-	overrode := func(seq uint64) bool { return j.mayHaveOverriddenUnmarked(seq, op.Key) }
+	overrode := func(seq uint64) bool {
+		return j.mayHaveOverriddenUnmarked(seq, op.Key) && j.wouldMark(seq, op.Key, guarded)
+	}
 	return slices.ContainsFunc(writers, overrode) || slices.ContainsFunc(writers, belowLevel4)
 }
 
-// branchWrote reports whether a write before the item in its branch put or deleted a record, or left one of some marks
-// of edits. A put of a record that the item only checks is known only if an edit has followed it.
-func (j Judging) branchWrote(key string, edits []FieldMark) (wrote bool) {
-	branch := FindFork(j.WatchOf(j.item.Write.Tenant), j.item)
+// wouldMark reports whether a write that made an item again would have left one of some marks on a record, as an
+// override. An edit from before its tenant was watched passes for a put until its item is read.
+func (j Judging) wouldMark(seq uint64, key string, marks []FieldMark) bool {
+	item := j.remadeBy(j.item.Write.Tenant, seq)[0].CloneVT()
+	j.LoadOps(item)
+	edits := j.EditedBy(item.Write)[key]
+	isAmong := func(m FieldMark) bool { return slices.Contains(marks, m) }
+	return edits == nil || slices.ContainsFunc(marksWritten(edits, false), isAmong)
+}
+
+// branchWroteUnmarked reports whether a write before the item in its branch put or deleted a record, or left one of
+// some marks of edits, and has had no replay that marks its overrides.
+func (j Judging) branchWroteUnmarked(key string, edits []FieldMark) (wrote bool) {
+	w := j.item.Write
+	branch := FindFork(j.WatchOf(w.Tenant), j.item)
 	if branch == nil || ledger.IsRescued(j.item) {
 		return false
 	}
-	listed := func(m FieldMark) bool { return j.lastListed(key, m).Seq > branch.AfterSeq }
+	isUnmarked := func(other *shardpb.Item) bool {
+		return j.earlierInBranch(other) && !j.markedAll(j.remadeBy(w.Tenant, other.RemadeBy))
+	}
+	isUnmarkedAt := func(p keyspace.WritePlace) bool {
+		if p.Seq <= branch.AfterSeq {
+			return false
+		}
+		unmarked := p.Epoch == w.Epoch // If the ledger lacks the write, only its epoch says whose it was.
+		j.scanItemsAt(p, func(other *shardpb.Item) bool {
+			unmarked = isUnmarked(other)
+			return !unmarked
+		})
+		return unmarked
+	}
+	listed := func(m FieldMark) bool { return isUnmarkedAt(j.lastListed(key, m)) }
 	if slices.ContainsFunc(edits, listed) || listed(RecordsBase) {
 		return true
 	}
-	j.DeletesOf(j.item.Write.Tenant, key, func(other *shardpb.Item) { wrote = wrote || j.earlierInBranch(other) })
-	w := j.item.Write
-	op := slices.IndexFunc(w.Ops, func(op *pb.Op) bool { return op.Key == key })
-	if wrote || op < 0 {
-		return wrote
+	j.DeletesOf(w.Tenant, key, func(other *shardpb.Item) { wrote = wrote || isUnmarked(other) })
+	if wrote {
+		return true
 	}
-	if len(w.Undo.GetBefore()) == 0 { // Force does not read the undo of a large item, and must not change the item.
-		item := j.item.CloneVT()
+	found, known := j.foundIn(key)
+	if !known {
+		return w.Seq-1 > branch.AfterSeq
+	}
+	wasEdit := j.lastListed(key, RecordsOwn).Seq == found.Seq
+	return !wasEdit && isUnmarkedAt(found)
+}
+
+// foundIn returns the write that the item's own found in a record, which is zero if there was no record.
+func (j Judging) foundIn(key string) (found keyspace.WritePlace, known bool) {
+	item := j.item
+	if len(item.Write.Undo.GetBefore()) == 0 { // Force does not read a large item's undo, and must not change the item.
+		item = item.CloneVT()
 		j.LoadParts(item)
-		w = item.Write
 	}
-	if op >= len(w.Undo.GetBefore()) {
-		return false
+	w := item.Write
+	op := slices.IndexFunc(w.Ops, func(op *pb.Op) bool { return op.Key == key })
+	if op >= 0 && op < len(w.Undo.GetBefore()) {
+		return keyspace.ParseRecord(w.Undo.Before[op]).Place(), true
 	}
-	found := keyspace.ParseRecord(w.Undo.Before[op]).Place()
-	return found.Seq > branch.AfterSeq && j.lastListed(key, RecordsOwn).Seq != found.Seq
+	if op >= 0 || w.Asked == nil {
+		return found, false
+	}
+	checked := slices.Index(keysOnlyChecked(j.parseAsked(w)), key)
+	if checked < 0 || checked >= len(w.Asked.CheckedSeqs) {
+		return found, false
+	}
+	return keyspace.WritePlace{Epoch: w.Epoch, Seq: w.Asked.CheckedSeqs[checked]}, true
 }
 
 // editsBehind gives the marks of the edits that would have left each mark of an override.
@@ -79,6 +126,13 @@ var editsBehind = map[markKind][]markKind{
 }
 
 func marksOverrides(item *shardpb.Item) bool { return item.Beneath.GetOverridesMarked() }
+
+// markedAll reports whether the write that made some items again has marked all that it overrode. The replay of a
+// stranded retry has marked only what it wrote over since the retry.
+func (j Judging) markedAll(remade []*shardpb.Item) bool {
+	isRetry := func(r *shardpb.Item) bool { return j.isLaterAttempt(r, remade) }
+	return slices.ContainsFunc(remade, marksOverrides) && !slices.ContainsFunc(remade, isRetry)
+}
 
 func (j Judging) ownMarkNow(key string) *shardpb.Mark {
 	tenant := j.item.Write.Tenant
@@ -91,9 +145,7 @@ func (j Judging) mayHaveOverriddenUnmarked(seq uint64, key string) bool {
 		return false
 	}
 	remade := j.remadeBy(j.item.Write.Tenant, seq)
-	// The replay of a stranded retry has marked only what it wrote over since the retry.
-	isRetry := func(r *shardpb.Item) bool { return j.isLaterAttempt(r, remade) }
-	if len(remade) == 0 || slices.ContainsFunc(remade, marksOverrides) && !slices.ContainsFunc(remade, isRetry) {
+	if len(remade) == 0 || j.markedAll(remade) {
 		return false
 	}
 	// It may have followed the replays of an earlier branch, of which no sign is then left.
@@ -120,15 +172,26 @@ func (j Judging) mayHaveEarlierBranch() bool {
 	})
 }
 
-// isUnmarkedGuardedAdd reports whether the write at a seq is the replay of a guarded add, from below the rule's level.
-func (j Judging) isUnmarkedGuardedAdd(seq uint64) bool {
-	outline := j.replayedAt(seq)
-	if outline == nil || marksOverrides(outline) {
+// mayHaveUnmarkedGuardedAdd reports whether a guarded add may have been replayed since the fork, below the rule's
+// level. Nothing then says on which records. The level only rises, so the first replay tells of all.
+func (j Judging) mayHaveUnmarkedGuardedAdd() (may bool) {
+	tenant := j.item.Write.Tenant
+	_, end := j.OfTenant(schema.Watched, tenant)
+	if !j.HasKeys(j.StrandedMarks(tenant), end) { // No stranded write has an add.
 		return false
 	}
-	item := outline.CloneVT()
-	j.LoadOps(item)
-	return j.GuardsAdd(item.Write)
+	var names [][]byte
+	start := j.Remake(tenant, j.fork+1, nil)
+	j.Scan(start, j.Remake(tenant, anyWrite, nil), func(key, _ []byte) bool {
+		names = append(names, bytes.Clone(key[len(start):]))
+		return len(names) < mostRetriesPassed
+	})
+	for _, name := range names {
+		if item := j.PeekItem(name); item.GetState() == ledger.Replayed {
+			return !marksOverrides(item)
+		}
+	}
+	return len(names) == mostRetriesPassed
 }
 
 // looksOrSets is false only for an add with no condition but its min and max.

@@ -4497,7 +4497,10 @@ type Asked struct {
 	// If those have numbers: the original epoch of the tenant whose sequences gave them.
 	NumberedFrom uint64 `protobuf:"varint,3,opt,name=numbered_from,json=numberedFrom,proto3" json:"numbered_from,omitempty"`
 	// If it took new numbers: the Raft index of its command. See LossRecord.unshared_after.
-	NumberedAt    uint64 `protobuf:"varint,4,opt,name=numbered_at,json=numberedAt,proto3" json:"numbered_at,omitempty"`
+	NumberedAt uint64 `protobuf:"varint,4,opt,name=numbered_at,json=numberedAt,proto3" json:"numbered_at,omitempty"`
+	// For each record that it only checked, in order: the seq of the write that it found there, or zero if there was no
+	// record. A replay keeps those of its item. They are absent below the feature level release.ChecksPlaced.
+	CheckedSeqs   []uint64 `protobuf:"varint,5,rep,packed,name=checked_seqs,json=checkedSeqs,proto3" json:"checked_seqs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4558,6 +4561,13 @@ func (x *Asked) GetNumberedAt() uint64 {
 		return x.NumberedAt
 	}
 	return 0
+}
+
+func (x *Asked) GetCheckedSeqs() []uint64 {
+	if x != nil {
+		return x.CheckedSeqs
+	}
+	return nil
 }
 
 // Numbers is what a tenant's sequences share. See package numbering.
@@ -9839,13 +9849,14 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\bLogPurge\x121\n" +
 	"\athrough\x18\x01 \x01(\v2\x17.homeport.shard.LogEndsR\athrough\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\x15\n" +
-	"\x06age_ms\x18\x03 \x01(\x04R\x05ageMs\"y\n" +
+	"\x06age_ms\x18\x03 \x01(\x04R\x05ageMs\"\x9c\x01\n" +
 	"\x05Asked\x12\x10\n" +
 	"\x03ops\x18\x01 \x01(\fR\x03ops\x12\x18\n" +
 	"\aresults\x18\x02 \x01(\fR\aresults\x12#\n" +
 	"\rnumbered_from\x18\x03 \x01(\x04R\fnumberedFrom\x12\x1f\n" +
 	"\vnumbered_at\x18\x04 \x01(\x04R\n" +
-	"numberedAt\"\xfb\x02\n" +
+	"numberedAt\x12!\n" +
+	"\fchecked_seqs\x18\x05 \x03(\x04R\vcheckedSeqs\"\xfb\x02\n" +
 	"\aNumbers\x12\x14\n" +
 	"\x05shift\x18\x01 \x01(\x04R\x05shift\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1f\n" +
