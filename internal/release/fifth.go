@@ -42,8 +42,10 @@ const SalvageRenewsPurge = fifth
 
 // MovesShiftNoNumber refuses the replay of a numbered write that was left behind by a history which only moved on.
 const MovesShiftNoNumber = fifth
+
 // SalvageFlagsCondemned has a re-seed say which of its stranded settings were of a deleted tenant, as a rejoin does.
 const SalvageFlagsCondemned = fifth
+
 // PathProbes has nodes that share Raft groups test whether large packets pass between them.
 const PathProbes = fifth
 
@@ -57,3 +59,9 @@ const ChecksPlaced = fifth
 
 // TwinsKeptApart files and replays each of several equal writes of one millisecond that a returning disk brings.
 const TwinsKeptApart = fifth
+
+// RestoresRaiseEpochs lets a restore raise the epoch of a tenant that exists, and say that it will only delete.
+const RestoresRaiseEpochs = fifth
+
+// CreationsKept keeps a tenant's creation among its changes of epoch, however many follow.
+const CreationsKept = fifth

@@ -339,6 +339,8 @@ type Change struct {
 	By string `protobuf:"bytes,8,opt,name=by,proto3" json:"by,omitempty"`
 	// Of a write that replays a stranded one: that item's id in the ledger.
 	ReplayOf string `protobuf:"bytes,9,opt,name=replay_of,json=replayOf,proto3" json:"replay_of,omitempty"`
+	// Of such a write, with for_archive: when the stranded one was first made. Zero if that is not known.
+	FirstMadeUnixMs int64 `protobuf:"varint,12,opt,name=first_made_unix_ms,json=firstMadeUnixMs,proto3" json:"first_made_unix_ms,omitempty"`
 	// Of a write: no client made it. It deletes records whose time had come, by an index with expire.
 	Expired bool `protobuf:"varint,11,opt,name=expired,proto3" json:"expired,omitempty"`
 	// Only with for_archive, which has further kinds too:
@@ -445,6 +447,13 @@ func (x *Change) GetReplayOf() string {
 		return x.ReplayOf
 	}
 	return ""
+}
+
+func (x *Change) GetFirstMadeUnixMs() int64 {
+	if x != nil {
+		return x.FirstMadeUnixMs
+	}
+	return 0
 }
 
 func (x *Change) GetExpired() bool {
@@ -1124,7 +1133,7 @@ const file_homeportv1_changes_proto_rawDesc = "" +
 	"lagSeconds\x12\x18\n" +
 	"\adamaged\x18\a \x03(\tR\adamaged\x12\x17\n" +
 	"\aunix_ms\x18\b \x01(\x03R\x06unixMs\x12 \n" +
-	"\vunconfirmed\x18( \x01(\bR\vunconfirmed\"\xa4\x02\n" +
+	"\vunconfirmed\x18( \x01(\bR\vunconfirmed\"\xd1\x02\n" +
 	"\x06Change\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x16\n" +
 	"\x06tenant\x18\x02 \x01(\tR\x06tenant\x12\x14\n" +
@@ -1134,7 +1143,8 @@ const file_homeportv1_changes_proto_rawDesc = "" +
 	"\x03ops\x18\x06 \x03(\v2\x0f.homeport.v1.OpR\x03ops\x12\x17\n" +
 	"\aunix_ms\x18\a \x01(\x03R\x06unixMs\x12\x0e\n" +
 	"\x02by\x18\b \x01(\tR\x02by\x12\x1b\n" +
-	"\treplay_of\x18\t \x01(\tR\breplayOf\x12\x18\n" +
+	"\treplay_of\x18\t \x01(\tR\breplayOf\x12+\n" +
+	"\x12first_made_unix_ms\x18\f \x01(\x03R\x0ffirstMadeUnixMs\x12\x18\n" +
 	"\aexpired\x18\v \x01(\bR\aexpired\x12-\n" +
 	"\atenants\x18\n" +
 	" \x03(\v2\x13.homeport.v1.TenantR\atenants\"\xd0\x03\n" +

@@ -98,6 +98,7 @@ func (m *Change) CloneVT() *Change {
 	r.UnixMs = m.UnixMs
 	r.By = m.By
 	r.ReplayOf = m.ReplayOf
+	r.FirstMadeUnixMs = m.FirstMadeUnixMs
 	r.Expired = m.Expired
 	if rhs := m.Ops; rhs != nil {
 		tmpContainer := make([]*Op, len(rhs))
@@ -523,6 +524,11 @@ func (m *Change) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.FirstMadeUnixMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FirstMadeUnixMs))
+		i--
+		dAtA[i] = 0x60
 	}
 	if m.Expired {
 		i--
@@ -1334,6 +1340,9 @@ func (m *Change) SizeVT() (n int) {
 	}
 	if m.Expired {
 		n += 2
+	}
+	if m.FirstMadeUnixMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.FirstMadeUnixMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2408,6 +2417,25 @@ func (m *Change) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Expired = bool(v != 0)
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FirstMadeUnixMs", wireType)
+			}
+			m.FirstMadeUnixMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FirstMadeUnixMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4773,6 +4801,25 @@ func (m *Change) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Expired = bool(v != 0)
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FirstMadeUnixMs", wireType)
+			}
+			m.FirstMadeUnixMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FirstMadeUnixMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

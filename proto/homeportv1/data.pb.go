@@ -443,7 +443,9 @@ type Tenant struct {
 	// Its indexes, in the order of their names. GetTenant and ListTenants fill it.
 	Indexes []*Index `protobuf:"bytes,41,rep,name=indexes,proto3" json:"indexes,omitempty"`
 	// What their rows take. With bytes, it counts toward the quota.
-	IndexBytes    uint64 `protobuf:"varint,42,opt,name=index_bytes,json=indexBytes,proto3" json:"index_bytes,omitempty"`
+	IndexBytes uint64 `protobuf:"varint,42,opt,name=index_bytes,json=indexBytes,proto3" json:"index_bytes,omitempty"`
+	// Its creation, which history loses in time. It comes with history from feature level 5 on, unless it was lost by then.
+	Created       *EpochChange `protobuf:"bytes,43,opt,name=created,proto3" json:"created,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -609,6 +611,13 @@ func (x *Tenant) GetIndexBytes() uint64 {
 		return x.IndexBytes
 	}
 	return 0
+}
+
+func (x *Tenant) GetCreated() *EpochChange {
+	if x != nil {
+		return x.Created
+	}
+	return nil
 }
 
 // SetQuotaRequest is answered with the Tenant.
@@ -1627,9 +1636,13 @@ type Next struct {
 	// For a restore, in place of all the above: it is about to undo these writes, whose repeats are then refused.
 	RestoreUndoes *Seqs `protobuf:"bytes,5,opt,name=restore_undoes,json=restoreUndoes,proto3" json:"restore_undoes,omitempty"`
 	// With the restore_undoes that it began with: the restore has put every record back just as it was before those.
-	RestoreEnded  bool `protobuf:"varint,6,opt,name=restore_ended,json=restoreEnded,proto3" json:"restore_ended,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	RestoreEnded bool `protobuf:"varint,6,opt,name=restore_ended,json=restoreEnded,proto3" json:"restore_ended,omitempty"`
+	// With restores_above: the tenant's epoch is first raised above this, which may be as high as a restore's after_epoch.
+	RestoresEpochAbove uint64 `protobuf:"varint,7,opt,name=restores_epoch_above,json=restoresEpochAbove,proto3" json:"restores_epoch_above,omitempty"`
+	// With restores_above or restore_undoes: the restore puts no record, so a full disk takes this as it does a delete.
+	RestoreOnlyDeletes bool `protobuf:"varint,8,opt,name=restore_only_deletes,json=restoreOnlyDeletes,proto3" json:"restore_only_deletes,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Next) Reset() {
@@ -1700,6 +1713,20 @@ func (x *Next) GetRestoreUndoes() *Seqs {
 func (x *Next) GetRestoreEnded() bool {
 	if x != nil {
 		return x.RestoreEnded
+	}
+	return false
+}
+
+func (x *Next) GetRestoresEpochAbove() uint64 {
+	if x != nil {
+		return x.RestoresEpochAbove
+	}
+	return 0
+}
+
+func (x *Next) GetRestoreOnlyDeletes() bool {
+	if x != nil {
+		return x.RestoreOnlyDeletes
 	}
 	return false
 }
@@ -3471,7 +3498,7 @@ const file_homeportv1_data_proto_rawDesc = "" +
 	"\x02op\x18\x01 \x01(\rR\x02op\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x12\n" +
 	"\x04etag\x18\x03 \x01(\tR\x04etag\x12\x16\n" +
-	"\x06reason\x18\x04 \x01(\tR\x06reason\"\x85\x05\n" +
+	"\x06reason\x18\x04 \x01(\tR\x06reason\"\xb9\x05\n" +
 	"\x06Tenant\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12'\n" +
 	"\x04home\x18\x02 \x01(\x0e2\x13.homeport.v1.RegionR\x04home\x12)\n" +
@@ -3495,7 +3522,8 @@ const file_homeportv1_data_proto_rawDesc = "" +
 	"\vunconfirmed\x18( \x01(\bR\vunconfirmed\x12,\n" +
 	"\aindexes\x18) \x03(\v2\x12.homeport.v1.IndexR\aindexes\x12\x1f\n" +
 	"\vindex_bytes\x18* \x01(\x04R\n" +
-	"indexBytesB\f\n" +
+	"indexBytes\x122\n" +
+	"\acreated\x18+ \x01(\v2\x18.homeport.v1.EpochChangeR\acreatedB\f\n" +
 	"\n" +
 	"_max_bytesB\n" +
 	"\n" +
@@ -3589,14 +3617,16 @@ const file_homeportv1_data_proto_rawDesc = "" +
 	"\x02if\x18\b \x01(\fH\x01R\x02if\x88\x01\x01\x12%\n" +
 	"\x04next\x18\t \x01(\v2\x11.homeport.v1.NextR\x04nextB\v\n" +
 	"\t_if_matchB\x05\n" +
-	"\x03_if\"\xd4\x01\n" +
+	"\x03_if\"\xb8\x02\n" +
 	"\x04Next\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\tR\bsequence\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\tR\x04path\x12\x16\n" +
 	"\x06number\x18\x03 \x01(\x04R\x06number\x12%\n" +
 	"\x0erestores_above\x18\x04 \x01(\x04R\rrestoresAbove\x128\n" +
 	"\x0erestore_undoes\x18\x05 \x01(\v2\x11.homeport.v1.SeqsR\rrestoreUndoes\x12#\n" +
-	"\rrestore_ended\x18\x06 \x01(\bR\frestoreEnded\"F\n" +
+	"\rrestore_ended\x18\x06 \x01(\bR\frestoreEnded\x120\n" +
+	"\x14restores_epoch_above\x18\a \x01(\x04R\x12restoresEpochAbove\x120\n" +
+	"\x14restore_only_deletes\x18\b \x01(\bR\x12restoreOnlyDeletes\"F\n" +
 	"\x04Seqs\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x12\n" +
 	"\x04last\x18\x02 \x01(\x04R\x04last\x12\x14\n" +
@@ -3846,36 +3876,37 @@ var file_homeportv1_data_proto_depIdxs = []int32{
 	13, // 5: homeport.v1.Tenant.history:type_name -> homeport.v1.EpochChange
 	0,  // 6: homeport.v1.Tenant.first_home:type_name -> homeport.v1.Region
 	8,  // 7: homeport.v1.Tenant.indexes:type_name -> homeport.v1.Index
-	6,  // 8: homeport.v1.NamedIndex.definition:type_name -> homeport.v1.IndexDefinition
-	8,  // 9: homeport.v1.Indexes.items:type_name -> homeport.v1.Index
-	6,  // 10: homeport.v1.PutIndexRequest.definition:type_name -> homeport.v1.IndexDefinition
-	8,  // 11: homeport.v1.PutIndexResponse.index:type_name -> homeport.v1.Index
-	23, // 12: homeport.v1.PutIndexResponse.made:type_name -> homeport.v1.CommitResponse
-	0,  // 13: homeport.v1.EpochChange.owner:type_name -> homeport.v1.Region
-	0,  // 14: homeport.v1.CreateTenantRequest.home:type_name -> homeport.v1.Region
-	7,  // 15: homeport.v1.CreateTenantRequest.indexes:type_name -> homeport.v1.NamedIndex
-	4,  // 16: homeport.v1.CreateTenantResponse.tenant:type_name -> homeport.v1.Tenant
-	23, // 17: homeport.v1.CreateTenantResponse.made:type_name -> homeport.v1.CommitResponse
-	20, // 18: homeport.v1.Op.add:type_name -> homeport.v1.Add
-	18, // 19: homeport.v1.Op.next:type_name -> homeport.v1.Next
-	19, // 20: homeport.v1.Next.restore_undoes:type_name -> homeport.v1.Seqs
-	17, // 21: homeport.v1.CommitRequest.ops:type_name -> homeport.v1.Op
-	21, // 22: homeport.v1.CommitResponse.results:type_name -> homeport.v1.OpResult
-	31, // 23: homeport.v1.GetManyResponse.items:type_name -> homeport.v1.Record
-	17, // 24: homeport.v1.SnapshotResponse.ops:type_name -> homeport.v1.Op
-	31, // 25: homeport.v1.ListResponse.items:type_name -> homeport.v1.Record
-	0,  // 26: homeport.v1.ReadLogRequest.origin:type_name -> homeport.v1.Region
-	35, // 27: homeport.v1.ReadLogResponse.items:type_name -> homeport.v1.LogEntry
-	17, // 28: homeport.v1.LogEntry.ops:type_name -> homeport.v1.Op
-	4,  // 29: homeport.v1.LogEntry.tenants:type_name -> homeport.v1.Tenant
-	0,  // 30: homeport.v1.RoutesResponse.region:type_name -> homeport.v1.Region
-	38, // 31: homeport.v1.RoutesResponse.nodes:type_name -> homeport.v1.RouteNode
-	39, // 32: homeport.v1.RoutesResponse.shards:type_name -> homeport.v1.Route
-	33, // [33:33] is the sub-list for method output_type
-	33, // [33:33] is the sub-list for method input_type
-	33, // [33:33] is the sub-list for extension type_name
-	33, // [33:33] is the sub-list for extension extendee
-	0,  // [0:33] is the sub-list for field type_name
+	13, // 8: homeport.v1.Tenant.created:type_name -> homeport.v1.EpochChange
+	6,  // 9: homeport.v1.NamedIndex.definition:type_name -> homeport.v1.IndexDefinition
+	8,  // 10: homeport.v1.Indexes.items:type_name -> homeport.v1.Index
+	6,  // 11: homeport.v1.PutIndexRequest.definition:type_name -> homeport.v1.IndexDefinition
+	8,  // 12: homeport.v1.PutIndexResponse.index:type_name -> homeport.v1.Index
+	23, // 13: homeport.v1.PutIndexResponse.made:type_name -> homeport.v1.CommitResponse
+	0,  // 14: homeport.v1.EpochChange.owner:type_name -> homeport.v1.Region
+	0,  // 15: homeport.v1.CreateTenantRequest.home:type_name -> homeport.v1.Region
+	7,  // 16: homeport.v1.CreateTenantRequest.indexes:type_name -> homeport.v1.NamedIndex
+	4,  // 17: homeport.v1.CreateTenantResponse.tenant:type_name -> homeport.v1.Tenant
+	23, // 18: homeport.v1.CreateTenantResponse.made:type_name -> homeport.v1.CommitResponse
+	20, // 19: homeport.v1.Op.add:type_name -> homeport.v1.Add
+	18, // 20: homeport.v1.Op.next:type_name -> homeport.v1.Next
+	19, // 21: homeport.v1.Next.restore_undoes:type_name -> homeport.v1.Seqs
+	17, // 22: homeport.v1.CommitRequest.ops:type_name -> homeport.v1.Op
+	21, // 23: homeport.v1.CommitResponse.results:type_name -> homeport.v1.OpResult
+	31, // 24: homeport.v1.GetManyResponse.items:type_name -> homeport.v1.Record
+	17, // 25: homeport.v1.SnapshotResponse.ops:type_name -> homeport.v1.Op
+	31, // 26: homeport.v1.ListResponse.items:type_name -> homeport.v1.Record
+	0,  // 27: homeport.v1.ReadLogRequest.origin:type_name -> homeport.v1.Region
+	35, // 28: homeport.v1.ReadLogResponse.items:type_name -> homeport.v1.LogEntry
+	17, // 29: homeport.v1.LogEntry.ops:type_name -> homeport.v1.Op
+	4,  // 30: homeport.v1.LogEntry.tenants:type_name -> homeport.v1.Tenant
+	0,  // 31: homeport.v1.RoutesResponse.region:type_name -> homeport.v1.Region
+	38, // 32: homeport.v1.RoutesResponse.nodes:type_name -> homeport.v1.RouteNode
+	39, // 33: homeport.v1.RoutesResponse.shards:type_name -> homeport.v1.Route
+	34, // [34:34] is the sub-list for method output_type
+	34, // [34:34] is the sub-list for method input_type
+	34, // [34:34] is the sub-list for extension type_name
+	34, // [34:34] is the sub-list for extension extendee
+	0,  // [0:34] is the sub-list for field type_name
 }
 
 func init() { file_homeportv1_data_proto_init() }

@@ -97,6 +97,7 @@ func (m *Tenant) CloneVT() *Tenant {
 	r.Token = m.Token
 	r.Unconfirmed = m.Unconfirmed
 	r.IndexBytes = m.IndexBytes
+	r.Created = m.Created.CloneVT()
 	if rhs := m.History; rhs != nil {
 		tmpContainer := make([]*EpochChange, len(rhs))
 		for k, v := range rhs {
@@ -463,6 +464,8 @@ func (m *Next) CloneVT() *Next {
 	r.RestoresAbove = m.RestoresAbove
 	r.RestoreUndoes = m.RestoreUndoes.CloneVT()
 	r.RestoreEnded = m.RestoreEnded
+	r.RestoresEpochAbove = m.RestoresEpochAbove
+	r.RestoreOnlyDeletes = m.RestoreOnlyDeletes
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1321,6 +1324,18 @@ func (m *Tenant) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x7
 		i--
 		dAtA[i] = 0xc0
+	}
+	if m.Created != nil {
+		size, err := m.Created.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xda
 	}
 	if m.IndexBytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.IndexBytes))
@@ -2390,6 +2405,21 @@ func (m *Next) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.RestoreOnlyDeletes {
+		i--
+		if m.RestoreOnlyDeletes {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x40
+	}
+	if m.RestoresEpochAbove != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RestoresEpochAbove))
+		i--
+		dAtA[i] = 0x38
 	}
 	if m.RestoreEnded {
 		i--
@@ -4137,6 +4167,10 @@ func (m *Tenant) SizeVT() (n int) {
 	if m.IndexBytes != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.IndexBytes))
 	}
+	if m.Created != nil {
+		l = m.Created.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	if m.FirstHome != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.FirstHome))
 	}
@@ -4539,6 +4573,12 @@ func (m *Next) SizeVT() (n int) {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.RestoreEnded {
+		n += 2
+	}
+	if m.RestoresEpochAbove != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RestoresEpochAbove))
+	}
+	if m.RestoreOnlyDeletes {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -6097,6 +6137,42 @@ func (m *Tenant) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 43:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Created", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Created == nil {
+				m.Created = &EpochChange{}
+			}
+			if err := m.Created.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		case 120:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field FirstHome", wireType)
@@ -8741,6 +8817,45 @@ func (m *Next) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.RestoreEnded = bool(v != 0)
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RestoresEpochAbove", wireType)
+			}
+			m.RestoresEpochAbove = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RestoresEpochAbove |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RestoreOnlyDeletes", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.RestoreOnlyDeletes = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -13778,6 +13893,42 @@ func (m *Tenant) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 43:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Created", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Created == nil {
+				m.Created = &EpochChange{}
+			}
+			if err := m.Created.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		case 120:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field FirstHome", wireType)
@@ -16528,6 +16679,45 @@ func (m *Next) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.RestoreEnded = bool(v != 0)
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RestoresEpochAbove", wireType)
+			}
+			m.RestoresEpochAbove = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RestoresEpochAbove |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RestoreOnlyDeletes", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.RestoreOnlyDeletes = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -72,8 +72,12 @@ func (r *Response) Message() proto.Message {
 	return envelope.Get(envelope.WhichOneof(envelope.Descriptor().Oneofs().ByName("body"))).Message().Interface()
 }
 
-// OnlyDeletes reports whether a commit deletes records and puts or changes none. It is false of nil.
+// OnlyDeletes reports whether a commit deletes records and puts or changes none, or is a step of a restore that does
+// so. It is false of nil.
 func (c *CommitRequest) OnlyDeletes() bool {
+	if len(c.GetOps()) == 1 && c.Ops[0].GetNext().GetRestoreOnlyDeletes() {
+		return true
+	}
 	writes := func(op *Op) bool { return len(op.Value) > 0 || op.Edits() }
 	return slices.ContainsFunc(c.GetOps(), (*Op).Replaces) && !slices.ContainsFunc(c.Ops, writes)
 }

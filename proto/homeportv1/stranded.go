@@ -60,7 +60,8 @@ func (c StrandedConflict) Explain(record string) string {
 	case c == StrandedConflict_STRANDED_CONFLICT_EARLIER:
 		return fmt.Sprintf("it builds on an earlier stranded write to record %q; decide on that first", record)
 	case c == StrandedConflict_STRANDED_CONFLICT_KEY:
-		return "its idempotency key has since been used for a different write" + adviceToForce
+		return "its idempotency key has since been used for a different write, or for a retry that a restore " +
+			"may have undone" + adviceToForce
 	case c == StrandedConflict_STRANDED_CONFLICT_QUOTA:
 		return "it would take its tenant past its quota, even by force; delete some records, or ask an admin to raise the quota"
 	case c == StrandedConflict_STRANDED_CONFLICT_GUARD && record == "":

@@ -106,6 +106,10 @@ func (r *Request) Roles() Traits {
 
 func namesUndoneWrites(op *Op) bool { return op.GetNext().GetRestoreUndoes() != nil }
 
+func qualifiesRestore(op *Op) bool {
+	return op.GetNext().GetRestoresEpochAbove() != 0 || op.GetNext().GetRestoreOnlyDeletes()
+}
+
 // Tenant returns the tenant that a request names, or "" if it names none.
 func (r *Request) Tenant() string {
 	_, tenant := r.row()
@@ -217,6 +221,9 @@ func listTraits(latest, snapshot bool, cursor string) Traits {
 func (r *Request) NewFeature() (release.Level, string) {
 	if slices.ContainsFunc(r.GetCommit().GetOps(), namesUndoneWrites) {
 		return release.UndoneByRestore, "restore_undoes"
+	}
+	if slices.ContainsFunc(r.GetCommit().GetOps(), qualifiesRestore) {
+		return release.RestoresRaiseEpochs, "restores_epoch_above or restore_only_deletes"
 	}
 	if feature := r.rollingFeature(); feature != "" {
 		return release.Rolling, feature

@@ -2,9 +2,11 @@ package ordering
 
 import (
 	"testing"
+	"time"
 
+	"tidewell.dev/homeport/internal/core/generation"
+	"tidewell.dev/homeport/internal/vfs"
 	pb "tidewell.dev/homeport/proto/homeportv1"
-	"tidewell.dev/homeport/test/knownissue"
 	. "tidewell.dev/homeport/test/stories"
 )
 
@@ -73,10 +75,133 @@ func TestAReplayedRestoreNamesNoWriteOfTheSurvivor(t *testing.T) {
 }
 
 func TestAReplayedRestoreNamesTheWritesThatWereReplayedWithIt(t *testing.T) {
-	knownissue.Expect(t, 2524, "is confirmed")
 	c := replayARestore(t)
-	answered := func(*pb.Response) bool { return true }
-	if c.Poll(West, order("stranded too"), answered).GetCommit() != nil {
-		t.Error("the repeat of a write that the restore undoes is confirmed")
+	wantInDoubt(c, West, "stranded")
+	wantInDoubt(c, West, "stranded too")
+}
+
+// savedEpoch is about what a date gives.
+const savedEpoch = 650_000_000_000_000
+
+// passSaved is what a restore writes first, into a tenant that is not the saved one.
+func passSaved() *pb.Request {
+	request := take(1, "")
+	request.GetCommit().Ops[0].Next = &pb.Next{RestoresAbove: savedEpoch, RestoresEpochAbove: savedEpoch}
+	return request
+}
+
+// wantAPowerLossPassed demands that an epoch bump still raises the tenant, and by no less than it raises any.
+func wantAPowerLossPassed(c *Cluster) {
+	c.Helper()
+	before := c.EpochOfAWrite(West, "acme")
+	wantAbove(c, int64(before), savedEpoch)
+	c.Converge()
+	c.LosePowerAndBeVouchedFor()
+	c.Converge()
+	wantAbove(c, int64(c.EpochOfAWrite(West, "acme")), int64(before+generation.Step/2))
+}
+
+func TestARestoreRaisesTheEpochOfATenantThatExists(t *testing.T) {
+	c := shop(t)
+	raised := c.Must(East, passSaved()).GetCommit().Epoch
+	Equal(c, "the epoch after a second restore", c.Must(East, passSaved()).GetCommit().Epoch, raised)
+	stale := order("stale")
+	stale.GetCommit().Epoch = 1
+	c.Expect(pb.Code_CODE_STALE_EPOCH, East, stale)
+	c.Converge()
+	c.Cut()
+	stranded := lastNumber(c, East, order("stranded"))
+	c.Strand("acme")
+	wantAbove(c, lastNumber(c, West, order("survivor's")), stranded)
+	c.BringBack(East)
+	wantAPowerLossPassed(c)
+}
+
+func TestAStrandedRaiseOfARestoreSwallowsNoEpochBump(t *testing.T) {
+	c := shop(t)
+	c.Strand("acme", passSaved())
+	first := lastNumber(c, West, order("survivor's"))
+	c.BringBack(East)
+	wantAbove(c, lastNumber(c, West, order("later")), first)
+	wantAPowerLossPassed(c)
+}
+
+func TestARestoreRaisesNoEpochBeforeTheUpgradeIsFinished(t *testing.T) {
+	c := NewCluster(t, WithOneLog, AtPreviousLevel)
+	c.Create("acme", East)
+	c.Expect(pb.Code_CODE_CONFLICT, East, passSaved())
+	c.Upgrade()
+	wantAbove(c, int64(c.Must(East, passSaved()).GetCommit().Epoch), savedEpoch)
+	c.Converge()
+}
+
+func TestAFullDiskTakesTheWritesOfARestoreThatOnlyDeletes(t *testing.T) {
+	c := shop(t)
+	last := c.Must(East, order("bad")).GetCommit()
+	for _, n := range c.Nodes[East] {
+		n.Disk.SetDiskUsage(vfs.DiskUsage{AvailBytes: 400 << 20, TotalBytes: 8 << 30})
 	}
+	c.Run(2 * time.Second)
+	undoes := &pb.Seqs{First: last.Seq, Last: last.Seq, Epoch: last.Epoch}
+	for _, request := range []*pb.Request{passSaved(), declaration(undoes, false), declaration(undoes, true)} {
+		c.Expect(pb.Code_CODE_DISK_FULL, East, request)
+		request.GetCommit().Ops[0].Next.RestoreOnlyDeletes = true
+		c.Must(East, request)
+	}
+}
+
+func TestATenantShowsItsCreationHoweverOftenItMoves(t *testing.T) {
+	c := shop(t)
+	created := c.Tenant(East, "acme").History[0].String()
+	for range 9 { // More epochs than are kept.
+		c.MoveThereAndBack("acme")
+	}
+	for _, region := range []pb.Region{East, West} {
+		tenant := c.Tenant(region, "acme")
+		Equal(c, "the creation", tenant.Created.String(), created)
+		Equal(c, "the first epoch of the history", tenant.History[0].Epoch, tenant.Epoch-31)
+	}
+}
+
+func TestARestoreThatHasEndedCountsOnlyUntilAnotherMayUndoIt(t *testing.T) {
+	c := shop(t)
+	now := func() *pb.CommitResponse { return c.Must(East, Put("acme", "clock", "1", "")).GetCommit() }
+	restore := func(to *pb.CommitResponse, ends bool) {
+		last := now()
+		undoes := &pb.Seqs{First: to.Seq + 1, Last: last.Seq, Epoch: last.Epoch}
+		c.Must(East, declaration(undoes, false))
+		if ends {
+			c.Must(East, declaration(undoes, true))
+		}
+	}
+	early := now()
+	c.Must(East, order("sale"))
+	late := now()
+	restore(early, true)
+	withoutTheSale := now()
+	restore(late, true)
+	restore(now(), false)
+	c.Must(East, order("sale"))
+	restore(withoutTheSale, false) // as from a backup's file
+	wantInDoubt(c, East, "sale")
+}
+
+// The ledger does not have the write yet, so the restore can neither keep nor name it.
+func TestAWriteWhoseRetryARestoreUndidBeforeTheRejoinStaysOpen(t *testing.T) {
+	c := shop(t)
+	c.Strand("acme", Put("acme", "sale", "1", "sale"), Put("acme", "other", "1", "other"))
+	c.EpochOfAWrite(West, "acme")
+	c.Must(West, Put("acme", "other", "1", "other"))
+	retry := c.Must(West, Put("acme", "sale", "1", "sale")).GetCommit()
+	c.Must(West, declaration(&pb.Seqs{First: retry.Seq, Last: retry.Seq, Epoch: retry.Epoch}, false))
+	c.Must(West, Put("acme", "sale", "", ""))
+	c.BringBack(East)
+	Equal(c, "the state of the write whose retry stands", c.ItemsFor("other")[0].State.Name(), "superseded")
+	for _, region := range []pb.Region{East, West} {
+		Equal(c, "the conflict", c.Ledger(region)[0].Conflict, pb.StrandedConflict_STRANDED_CONFLICT_KEY)
+	}
+	Equal(c, "the refused replays", c.ReplayAll(West), "sale")
+	c.ForceOpen("sale")
+	c.WantRecord("sale", "1")
+	Equal(c, "its state", c.ItemsFor("sale")[0].State.Name(), "replayed")
 }

@@ -7,7 +7,6 @@ import (
 	"tidewell.dev/homeport/internal/core/shard/keyspace"
 	"tidewell.dev/homeport/internal/core/shard/rules"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
-	"tidewell.dev/homeport/internal/release"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
@@ -54,7 +53,7 @@ func (cm *committer) commit(c *Change, r *pb.CommitRequest, fingerprint uint64, 
 		if first.Fingerprint != fingerprint {
 			return Refused(pb.Errorf(pb.Code_CODE_IDEMPOTENCY_MISMATCH, "this idempotency key was used for a different write; use a new key for each write"))
 		}
-		if c.Allows(release.UndoneByRestore) && c.isUndoneByRestore(r.Tenant, first) {
+		if cm.isUndoneByRestore(c, r, first) {
 			return Refused(errUndoneByRestore())
 		}
 		return cm.answer(c, r.Tenant, first)
@@ -81,6 +80,7 @@ func (cm *committer) commit(c *Change, r *pb.CommitRequest, fingerprint uint64, 
 	if c.cannotRead(r.Tenant, r.Ops) {
 		return Refused(pb.Errorf(pb.Code_CODE_UNAVAILABLE, "the tenant's shard was re-seeded during the write; try again"))
 	}
+	cm.raiseForRestore(c, r)
 	made, e := cm.judgeOps(c, r, lost)
 	if e != nil {
 		return Refused(e)

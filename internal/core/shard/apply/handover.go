@@ -255,6 +255,8 @@ func (c *Change) trimEpochChanges(origin pb.Region, history []*pb.EpochChange) [
 		return rules.LastOf(history, rules.EpochsShown)
 	case origin == c.Here && !c.BeforeThirdRelease:
 		return history
+	case c.Allows(release.CreationsKept) && history[0].Cause == pb.KindCreation:
+		return slices.Concat(history[:1], rules.LastOf(history[1:], EpochsKept))
 	default:
 		return rules.LastOf(history, EpochsKept)
 	}
@@ -270,7 +272,7 @@ func (ef *effects) retractHandover(c *Change, h *shardpb.Handover) {
 	}
 	c.inheritIndexing(h.Tenant, t)
 	t.ImportedEpochs -= h.ImportedEpochs
-	var base uint64
+	base := h.RestoredBase
 	if h.WasEpoch == 0 {
 		base = keyspace.BaseEpoch(t.FirstEpoch, t.FirstEpochBumps)
 		c.HandoverBytes -= HandoverBytes(h.Tenant)

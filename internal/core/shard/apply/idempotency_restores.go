@@ -1,11 +1,7 @@
 package apply
 
 import (
-	"math"
-	"slices"
-
 	"tidewell.dev/homeport/internal/core/shard/keyspace"
-	"tidewell.dev/homeport/internal/core/shard/schema"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
@@ -13,6 +9,7 @@ import (
 // A restore is ordinary writes, so the idempotency records of the writes that it undoes stay. Their repeats must not be
 // confirmed. So a restore first names those writes, in an operation that only release.UndoneByRestore allows. They are
 // kept with the tenant's numbers, which are replicated, retracted and deleted with it.
+// rules/restores.go reads them.
 
 // mostRestores are told apart. The oldest two are then joined, which refuses more repeats and never fewer.
 const mostRestores = 16
@@ -36,22 +33,11 @@ func noteRestore(n *shardpb.Numbers, next *pb.Next, t *keyspace.Row) {
 	}
 }
 
-// isUndoneByRestore goes back through the restores that the records come from. One that has ended has also undone the
-// restores that began after the time to which it went back.
-func (c *Change) isUndoneByRestore(tenant string, write *keyspace.IdempotencyRecord) bool {
-	var n shardpb.Numbers
-	c.Load(c.Named(schema.Sequences, tenant), &n)
-	asOf := uint64(math.MaxUint64)
-	for _, restore := range slices.Backward(n.Restores) {
-		switch run := restore.Undoes; {
-		case restore.Began > asOf:
-		case run.First <= write.Seq && write.Seq <= run.Last && write.Epoch <= run.Epoch:
-			return true
-		case restore.Ended != 0 && restore.Ended <= asOf:
-			asOf = run.First - 1
-		}
-	}
-	return false
+// isUndoneByRestore takes a repeat, and the write that it repeats.
+func (cm *committer) isUndoneByRestore(c *Change, r *pb.CommitRequest, first *keyspace.IdempotencyRecord) bool {
+	return c.UndoneByRestore(r.Tenant, first, func() []*shardpb.Item {
+		return c.ItemsNamed(cm.ledger.findSameKeyItems(c, c.hashKey(r.Tenant, r.GetIdempotencyKey())))
+	})
 }
 
 // errUndoneByRestore leaves the outcome open. The restore may have stopped halfway, or have kept the write as a replay,

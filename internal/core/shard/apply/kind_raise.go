@@ -23,13 +23,17 @@ func (raiseKind) enact(c *Change, _ *ledgerWriter, origin pb.Region, offset uint
 	log.EpochBumps, c.Restated = max(log.EpochBumps, e.EpochBumps), true
 }
 
+func (raiseKind) answerStranded(_ *Change, _ *ledgerWriter, f *filing, _ ownership.Position, e *shardpb.Entry) {
+	for _, h := range e.Handovers {
+		f.noteBase(h.Tenant, h.RestoredBase)
+	}
+}
+
 func (raiseKind) check(*shardpb.Entry) error                                                     { return nil }
 func (raiseKind) misfit(*Change, pb.Region, *shardpb.Entry) error                                { return nil }
 func (raiseKind) retract(*Change, *ledgerWriter, *shardpb.Entry)                                 {}
 func (raiseKind) strand(*Change, *ledgerWriter, *ownership.Stranding, pb.Region, *shardpb.Entry) {}
 func (raiseKind) answer(*Change, *ledgerWriter, *filing, *shardpb.Entry)                         {}
-func (raiseKind) answerStranded(*Change, *ledgerWriter, *filing, ownership.Position, *shardpb.Entry) {
-}
-func (raiseKind) recover(*salvage.Audit, ownership.Position, *shardpb.Entry, bool) {}
-func (raiseKind) item() itemKind                                                   { return nil }
-func (raiseKind) setting() settingKind                                             { return nil }
+func (raiseKind) recover(*salvage.Audit, ownership.Position, *shardpb.Entry, bool)               {}
+func (raiseKind) item() itemKind                                                                 { return nil }
+func (raiseKind) setting() settingKind                                                           { return nil }

@@ -134,10 +134,12 @@ const restoreMargin = 10_000_000_000
 // AfterRestore returns the shift of a tenant that is restored from a backup, given the backup's Highest and two dates.
 //
 // Nothing tells what the backup's tenant has given since. But the calendar gains a generation every 5 s, which is more
-// than any tenant's numbers can, by its writes, takeovers and recoveries together.
+// than any tenant's numbers can, by its writes, takeovers and epoch bumps together. The exception is a cluster's first
+// bump, which is allowed for here. A cluster's first recovery reaches the calendar, so it is passed only if the tenant
+// had not been restored before.
 func AfterRestore(highest uint64, takenUnixMs, nowUnixMs int64) uint64 {
 	taken, now := worthOfDate(takenUnixMs), worthOfDate(nowUnixMs)
-	return max(highest, taken) + (now - min(now, taken)) + restoreMargin
+	return max(highest+generation.Epochs(1), taken) + (now - min(now, taken)) + restoreMargin
 }
 
 // worthOfDate rises with each millisecond, so that a restore also passes one that was made in the same generation.

@@ -11,6 +11,7 @@ import (
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 	"tidewell.dev/homeport/internal/limits"
 	pb "tidewell.dev/homeport/proto/homeportv1"
+	"tidewell.dev/homeport/test/knownissue"
 )
 
 // shiftAfter returns the shift of a tenant that was created at epoch 1, and has had these epochs since.
@@ -110,4 +111,24 @@ func TestRivalsThatAreRaisedToLesserEpochsPart(t *testing.T) {
 			t.Errorf("the shifts are %d", shifts)
 		}
 	}
+}
+
+// wantASecondRestoreToPass takes the generation that a restored tenant's cluster reaches just after its backup.
+func wantASecondRestoreToPass(t *testing.T, reached func(unixMs int64) uint64) {
+	const hour = 3_600_000
+	restored := time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC).UnixMilli()
+	saved := AfterRestore(42, restored, restored)
+	given := shiftAfter(&shardpb.Numbers{Shift: saved}, by("raise", 1+generation.Epochs(reached(restored+hour))))
+	if second := AfterRestore(saved, restored+hour, restored+2*hour); second <= given {
+		t.Errorf("%d was given, and a second restore goes back to %d", given, second)
+	}
+}
+
+func TestASecondRestorePassesTheFirstEpochBump(t *testing.T) {
+	wantASecondRestoreToPass(t, func(int64) uint64 { return generation.Next(0) })
+}
+
+func TestASecondRestorePassesTheFirstRecovery(t *testing.T) {
+	knownissue.Expect(t, 2573, "a second restore goes back")
+	wantASecondRestoreToPass(t, func(unixMs int64) uint64 { return generation.OfRecovery(0, unixMs) })
 }

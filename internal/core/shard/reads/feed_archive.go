@@ -22,6 +22,7 @@ func (f *feeding) settingsOf(name string, t *keyspace.Row) *pb.Tenant {
 	described := f.shard.DescribeTenant(name, t)
 	described.History, described.Numbers = f.EpochChanges(name), f.HighestNumber(name, t, f.View.ShardState)
 	described.Indexes = f.DescribeIndexes(name, t)
+	described.Created = f.Created(name)
 	return described
 }
 
@@ -49,6 +50,21 @@ func (f *feeding) describeCreation(reset *pb.Change, at ownership.Position, e *s
 func describeNumbers(write *pb.Change, e *shardpb.Entry) {
 	if now := e.Numbers.GetNow(); now.GetShift() != e.Numbers.GetWas().GetShift() {
 		write.Tenants = []*pb.Tenant{{Name: e.Tenant, Numbers: new(numbering.Highest(now))}}
+	}
+}
+
+// describeReplay dates the stranded write that a write replays, given the name of its item. An item that cannot be read
+// costs only that date.
+func (f *feeding) describeReplay(write *pb.Change, name []byte) {
+	if !f.q.ForArchive || f.Err != nil {
+		return
+	}
+	if item := f.PeekItem(name); item != nil {
+		write.FirstMadeUnixMs = f.Original(item).Write.GetUnixMs()
+	}
+	if apply.IsDamage(f.Err) {
+		f.Err = nil
+		write.FirstMadeUnixMs = 0
 	}
 }
 
@@ -91,6 +107,7 @@ func changedIndexes(e *shardpb.Entry) (changed []*pb.Index) {
 func (f *feeding) giveErased(write *pb.Change) bool {
 	return f.give(&pb.Change{
 		Kind: pb.ChangeErased, Tenant: write.Tenant, Epoch: write.Epoch, Seq: write.Seq, UnixMs: write.UnixMs,
+		ReplayOf: write.ReplayOf, FirstMadeUnixMs: write.FirstMadeUnixMs,
 	})
 }
 

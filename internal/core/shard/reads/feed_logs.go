@@ -202,6 +202,7 @@ func (f *feeding) changeOf(e *shardpb.Entry) (item *pb.Change) {
 	}
 	if item.Kind == pb.ChangeWrite && len(e.Resolutions) > 0 && e.Resolutions[0].State == ledger.Replayed {
 		item.By, item.ReplayOf = e.Resolutions[0].Actor, ledger.IDSpelling.EncodeToString(e.Resolutions[0].Item)
+		f.describeReplay(item, e.Resolutions[0].Item)
 	}
 	return item
 }

@@ -312,6 +312,7 @@ func (r *Reading) presentTenant(q *pb.GetTenantRequest) *pb.Response {
 	r.preferLeader() // so that whoever has just moved or written the tenant sees it
 	t := r.shard.DescribeTenant(q.Tenant, reached)
 	t.History, t.Indexes = r.EpochChanges(q.Tenant), r.describeIndexes(q.Tenant, reached)
+	t.Created = r.Created(q.Tenant)
 	if q.Latest {
 		t.Token, t.Numbers = r.token(q.Tenant, reached), r.HighestNumber(q.Tenant, reached, r.View.ShardState)
 	}

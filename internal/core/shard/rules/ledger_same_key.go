@@ -191,6 +191,10 @@ func (s *Source) judgeRetryOfWrite(item *shardpb.Item, now present) Verdict {
 	}
 	switch {
 	case retry != nil && !s.isOtherUse(retry, item, now):
+		if s.UndoneByRestore(w.Tenant, retry, func() []*shardpb.Item { return nil }) {
+			// The restore came before the item, and could neither keep nor name it.
+			return Verdict{Conflict: ConflictKey}
+		}
 		return Verdict{Made: true, MadeBy: retry.Seq, Replaced: retry.Replaced}
 	case holder != nil && !s.isOtherUse(holder, item, now) && !s.hasLetGo(holder, now):
 		return Verdict{Conflict: ConflictKey}

@@ -7,6 +7,7 @@ import (
 	"tidewell.dev/homeport/internal/core/shard/ledger"
 	"tidewell.dev/homeport/internal/core/shard/schema"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
+	"tidewell.dev/homeport/internal/release"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
@@ -24,6 +25,18 @@ func (s *Source) EpochChanges(tenant string) []*pb.EpochChange {
 	return LastOf(s.KeptEpochChanges(tenant), EpochsShown)
 }
 
+// Created returns pb.Tenant.Created.
+func (s *Source) Created(tenant string) *pb.EpochChange {
+	if !s.Allows(release.CreationsKept) {
+		return nil
+	}
+	if kept := s.KeptEpochChanges(tenant); len(kept) > 0 && kept[0].Cause == pb.KindCreation {
+		return kept[0]
+	}
+	return nil
+}
+
+// KeptEpochChanges returns a few more than are shown. Some may be missing between the creation and the rest.
 func (s *Source) KeptEpochChanges(tenant string) []*pb.EpochChange {
 	var t pb.Tenant
 	s.Load(s.Named(schema.History, tenant), &t)

@@ -5636,7 +5636,9 @@ type Handover struct {
 	// Of a creation: as in its tenant's row.
 	ReplayedEpoch uint64 `protobuf:"varint,950,opt,name=replayed_epoch,json=replayedEpoch,proto3" json:"replayed_epoch,omitempty"`
 	// Of a move, now and then: the tenant's sequences, brought up to the epoch that it leaves. See apply/numbers.go.
-	Numbers       *NumbersChange `protobuf:"bytes,2315,opt,name=numbers,proto3" json:"numbers,omitempty"`
+	Numbers *NumbersChange `protobuf:"bytes,2315,opt,name=numbers,proto3" json:"numbers,omitempty"`
+	// Of a restore's raise: the base that it gives the tenant's epoch. See apply/handover_restores.go.
+	RestoredBase  uint64 `protobuf:"varint,2325,opt,name=restored_base,json=restoredBase,proto3" json:"restored_base,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5746,6 +5748,13 @@ func (x *Handover) GetNumbers() *NumbersChange {
 		return x.Numbers
 	}
 	return nil
+}
+
+func (x *Handover) GetRestoredBase() uint64 {
+	if x != nil {
+		return x.RestoredBase
+	}
+	return 0
 }
 
 // Resolution closes an open item of the ledger.
@@ -9956,7 +9965,7 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"lastOrigin\x12\x1f\n" +
 	"\vlast_offset\x18\x03 \x01(\x04R\n" +
 	"lastOffset\x12'\n" +
-	"\x0fdocument_hashes\x18\x04 \x03(\x06R\x0edocumentHashes\"\xb4\x03\n" +
+	"\x0fdocument_hashes\x18\x04 \x03(\x06R\x0edocumentHashes\"\xda\x03\n" +
 	"\bHandover\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12'\n" +
 	"\x04home\x18\x02 \x01(\x0e2\x13.homeport.v1.RegionR\x04home\x12)\n" +
@@ -9968,7 +9977,8 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\bcreation\x18\xb4\x01 \x01(\x06R\bcreation\x12(\n" +
 	"\x0fimported_epochs\x18\xc4\x01 \x01(\x04R\x0eimportedEpochs\x12&\n" +
 	"\x0ereplayed_epoch\x18\xb6\a \x01(\x04R\rreplayedEpoch\x128\n" +
-	"\anumbers\x18\x8b\x12 \x01(\v2\x1d.homeport.shard.NumbersChangeR\anumbers\"\x89\x02\n" +
+	"\anumbers\x18\x8b\x12 \x01(\v2\x1d.homeport.shard.NumbersChangeR\anumbers\x12$\n" +
+	"\rrestored_base\x18\x95\x12 \x01(\x04R\frestoredBase\"\x89\x02\n" +
 	"\n" +
 	"Resolution\x12\x12\n" +
 	"\x04item\x18\x01 \x01(\fR\x04item\x120\n" +

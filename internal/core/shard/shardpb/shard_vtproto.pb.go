@@ -2019,6 +2019,7 @@ func (m *Handover) CloneVT() *Handover {
 	r.ImportedEpochs = m.ImportedEpochs
 	r.ReplayedEpoch = m.ReplayedEpoch
 	r.Numbers = m.Numbers.CloneVT()
+	r.RestoredBase = m.RestoredBase
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -8901,6 +8902,15 @@ func (m *Handover) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RestoredBase != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RestoredBase))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x91
+		i--
+		dAtA[i] = 0xa8
+	}
 	if m.Numbers != nil {
 		size, err := m.Numbers.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -14870,6 +14880,9 @@ func (m *Handover) SizeVT() (n int) {
 	if m.Numbers != nil {
 		l = m.Numbers.SizeVT()
 		n += 3 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.RestoredBase != 0 {
+		n += 3 + protohelpers.SizeOfVarint(uint64(m.RestoredBase))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -29215,6 +29228,25 @@ func (m *Handover) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 2325:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RestoredBase", wireType)
+			}
+			m.RestoredBase = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RestoredBase |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -50731,6 +50763,25 @@ func (m *Handover) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 2325:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RestoredBase", wireType)
+			}
+			m.RestoredBase = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RestoredBase |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -49,6 +49,8 @@ func validTarget(op *pb.Op) *pb.Error {
 		return validKey("a key", op.Key)
 	case next.Number != 0:
 		return Invalid("a next cannot choose its number")
+	case next.RestoresEpochAbove != 0 && (next.RestoresAbove == 0 || next.RestoresEpochAbove > limits.RestoredEpoch):
+		return Invalid("only a restore sets restores_epoch_above")
 	case next.RestoreUndoes != nil:
 		alone := next.Sequence == "" && next.RestoresAbove == 0 && op.Key == ""
 		return That(alone && next.RestoreUndoes.First <= next.RestoreUndoes.Last, "only a restore sets restore_undoes")
@@ -57,6 +59,8 @@ func validTarget(op *pb.Op) *pb.Error {
 	case next.RestoresAbove != 0:
 		fromDate := next.RestoresAbove > generation.Epochs(1) && next.RestoresAbove < limits.HighestNumber
 		return That(fromDate && next.Sequence == "" && op.Key == "", "only a restore sets restores_above")
+	case next.RestoreOnlyDeletes:
+		return Invalid("only a restore sets restore_only_deletes")
 	default:
 		return cmp.Or(validKey("a sequence's name", next.Sequence), validKey("a key", cmp.Or(op.Key, "none")))
 	}
