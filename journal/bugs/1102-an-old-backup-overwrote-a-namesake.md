@@ -8,8 +8,8 @@
 
 **Cost.** The true tenant must be named with `--tenant` too, if it has had 32 epochs since a backup from before 0.3.0.
 
-**What stands.** Such a backup has nothing that tells its tenant from another cluster's, if that had the name before the backup was taken and has reached the saved epoch. `docs/operating.md` says that the dates decide.
+**Later.** The dates still let such a backup overwrite another cluster's tenant, if that had the name before the backup was taken. Comparing the records that are older than the saved `seq` was weighed, but two clusters that began with one fixture would pass. So such a backup now proves nothing (`prove` in `archive/identity.go`), and the rule of dates is gone. Every tenant that it is to overwrite must be named, unless a restore of it created that one or nobody has written it.
 
-**Test.** `TestAnOldBackupOverwritesNoTenantWhoseBeginningIsForgotten`.
+**Test.** `TestAnOldBackupOverwritesNoTenantUnlessThatIsNamed`. `TestWhatEarlierReleasesStoredOpensWhole` names the tenants of those two releases.
 
 **Found by** a review of the fix of 980, made by a model.

@@ -6,10 +6,10 @@
 
 **Fix.** Numbers skip by the date unless the tenant is proved to be the saved one, by a dated change of epoch or by the saved write. A tenant that a restore creates skips epochs in the same way. An export has `numbers` if any was given, and an import obeys it. [The decision](../decisions/a-tenant-is-restored-whole.md) has the options.
 
-**What is left.** Nothing raises the epoch of a tenant that exists. One that was made ready under a lower epoch than the saved one is refused unless it is named. One at the saved epoch is filled, and can later get an epoch that the lost cluster gave after the backup.
+**Later.** A tenant that existed kept its epoch, and could later get one that the lost cluster had given. One below the saved epoch was refused, which broke rebuilds that 0.4.0 had documented. From level 5, the write that skips the numbers also raises the epoch (`apply/handover_restores.go`), and the refusal is left only for a cluster whose upgrade is not finished. Also see [2573](2573-a-second-rebuild-took-numbers-back.md).
 
 **Cost.** Restored tenants have epochs of 15 or 16 digits. The import of numbers into another tenant needs an admin's token.
 
-**Test.** `TestARestoreGivesBackTheWholeTenant`, `TestTheToolsFindEachObstacleBeforeTheyWrite`, `backup.txtar`. Part of `TestATenantThatWasMadeReadyIsFilledOnlyAboveTheSavedEpochs` is marked.
+**Test.** `TestARestoreGivesBackTheWholeTenant`, `TestTheToolsFindEachObstacleBeforeTheyWrite`, `backup.txtar`, `TestATenantThatWasMadeReadyIsFilledOnlyAboveTheSavedEpochs`, `TestARestoreRaisesTheEpochOfATenantThatExists` and `TestAStrandedRaiseOfARestoreSwallowsNoEpochBump`.
 
 **Found by** a model, testing on real processes.

@@ -10,6 +10,8 @@
 
 Later: [2522](2522-a-corrected-restore-disowned-a-write.md), [2523](2523-a-replayed-restore-disowned-the-survivors-writes.md).
 
+**On a full disk** the write that names the seqs was refused, even if only deletes were to follow. To allow it always would let a restore delete records and then fail at its puts. So a tenant that is refused is compared with the backup, and if it needs no put, its restore begins again with writes that say so (`archive/full_disks.go`). `TestAFullDiskTakesTheWritesOfARestoreThatOnlyDeletes` and `TestARestoreThatOnlyDeletesEmptiesAFullDisk` show that.
+
 **Cost.** One more write for a restored tenant, and one more read for each repeat.
 
 **Test.** `TestTheRunbookIsFollowedWordForWordWhileBuyersWrite`, which runs the page's commands.

@@ -6,7 +6,7 @@
 
 **Fix.** The run has the tenant's epoch, and no write of a later one is in it. Ignoring a replayed run would be wrong, since the restore's replayed commits do undo the writes that both regions had. This is within level 5.
 
-**What is left.** [2524](2524-a-replayed-restore-misses-replayed-writes.md).
+Later: [2524](2524-a-replayed-restore-misses-replayed-writes.md).
 
 **Cost.** A few bytes for each restore.
 

@@ -33,7 +33,11 @@ The first guess was to give the archive an event for each move and takeover. Tha
 earlier time. So a created tenant skips by the date, as numbers do.
 
 A tenant that exists would need a raise. A takeover could strand it, and the filing of that entry would count its 10¹⁵ epochs as epoch bumps, after which later bumps would raise nothing.
-Deleting and creating the tenant would end its credentials. So one with a lower epoch than the saved one is refused, unless the operator names it.
+Deleting and creating the tenant would end its credentials. So at first one with a lower epoch than the saved one was refused, unless the operator named it.
+
+That left a tenant at the saved epoch wrong, and stopped a rebuild that 0.4.0 had documented. The fear was needless: a stranded import has the same trouble, and its rise is marked as part of the epoch's base.
+So the raise carries the base that it gives, and both the filing and the undo take it as they take a stranded creation's. It precedes the write that skips the numbers, in one command. If it came after, that write's
+safety would not cover it, and the sequences would later shift for the raise just as far as a survivor's do for a takeover.
 
 ## Repeats of undone writes
 

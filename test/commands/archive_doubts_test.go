@@ -47,11 +47,12 @@ func TestASurvivorWithNoTenantsRestoresNoneThatTheDeadRegionDeleted(t *testing.T
 	c.Must(err)
 }
 
-// The backup is as release 0.2.0 wrote them, and is older than the tenant that has the name.
-func TestAnOldBackupOverwritesNoTenantWhoseBeginningIsForgotten(t *testing.T) {
+// The backup is as release 0.2.0 wrote them, and is another cluster's. Its dates and epochs fit the tenant that has the
+// name here.
+func TestAnOldBackupOverwritesNoTenantUnlessThatIsNamed(t *testing.T) {
 	t.Parallel()
 	c := harness.Start(t, local.Options{Shards: 1, RTT: time.Millisecond})
-	lines := []byte(`{"homeport_backup":1,"taken":"2020-01-01T00:00:00Z"}
+	lines := []byte(`{"homeport_backup":1,"taken":"2049-01-01T00:00:00Z"}
 {"tenant":"shop","home":"east","epoch":1,"seq":1}
 {"tenant":"shop","key":"k","value":1}
 `)
@@ -64,15 +65,13 @@ func TestAnOldBackupOverwritesNoTenantWhoseBeginningIsForgotten(t *testing.T) {
 	homeport(t, c, "tenant", "create", "shop", "--home", "east")
 	homeport(t, c, "put", "shop", "k", "2")
 	tools := toolsFor(c)
-	for range 16 {
-		homeport(t, c, "move", "shop", "--to", "west")
-		homeport(t, c, "move", "shop", "--to", "east")
-	}
 	plan, err := tools.PlanAll(t.Context(), backup)
 	c.Must(err)
 	if len(plan.Targets) > 0 || !errors.Is(errors.Join(plan.Refused...), archive.ErrAnother) {
 		t.Errorf("somebody else has the name, and the plan is %+v", plan)
 	}
+	_, err = tools.Restore(t.Context(), backup, planAs(t, tools, "shop", "shop"))
+	c.Must(err)
 }
 
 // Both tenants of "shop" have one creation. The last saved write of "kept" is stranded, and it is the same tenant.
@@ -110,7 +109,9 @@ func TestARestoreSparesTheSuccessorOfAStrandedDeletion(t *testing.T) {
 	for plan, want := range map[*archive.Plan]error{early: archive.ErrGone, late: archive.ErrAnother} {
 		totals, err := tools.Restore(t.Context(), backup, plan)
 		err = errors.Join(append(plan.Refused, err)...)
-		if totals.Tenants != 1 || totals.Deleted != 0 || !errors.Is(err, want) {
+		// Only the very tenant that was saved has to wait for its ledger.
+		knowsKept := plan.Targets["kept"] == "kept" && errors.Is(err, archive.ErrSavedStranded)
+		if !knowsKept || totals.Records+totals.Deleted != 0 || !errors.Is(err, want) {
 			t.Errorf("the restore returned %+v and %v, and not %v", totals, err, want)
 		}
 	}

@@ -11,11 +11,13 @@ import (
 	"path/filepath"
 	"regexp"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
 	"tidewell.dev/homeport/client"
 	"tidewell.dev/homeport/internal/local"
+	"tidewell.dev/homeport/internal/operate/archive"
 	"tidewell.dev/homeport/internal/operate/archive/past"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 	"tidewell.dev/homeport/test/harness"
@@ -181,6 +183,9 @@ func TestARestoreGivesBackTheWholeTenant(t *testing.T) {
 	create()
 	m.client = c.Client()
 	restore(times[0])
+	if filled, err := m.client.Tenant(t.Context(), "shop"); filled.GetEpoch() <= last.Epoch+1_000_000 {
+		t.Errorf("the tenant reached epoch %d, and its successor is %v: %v", last.Epoch, filled, err)
+	}
 
 	// Nothing tells the copy that the tenant had later epochs.
 	homeport(t, c, "restore", a.dir, "--at", times[0], "--tenant", "shop", "--as", "copy", "--yes")
@@ -192,13 +197,17 @@ func TestARestoreGivesBackTheWholeTenant(t *testing.T) {
 func TestARestoreKeepsOrNamesTheEarlierWritesThatWereReplayedLater(t *testing.T) {
 	t.Parallel()
 	c, ctx := harness.Start(t, local.Options{Shards: 1}), t.Context()
-	homeport(t, c, "tenant", "create", "acme", "rival", "--home", "east")
+	homeport(t, c, "tenant", "create", "acme", "rival", "racing", "--home", "east")
 	homeport(t, c, "put", "acme", "stock", fmt.Sprintf(`{"n":%d}`, crates), "--both")
 	homeport(t, c, "put", "rival", "k", "1", "--both")
 	a := startArchiver(t, c, t.TempDir())
+	beforeTheCut := past.Spell(momentBetweenWrites().UnixMilli())
 	c.Must(c.Cut())
 	c.Must(placeOrder(ctx, c.Client(), "stranded"))
 	homeport(t, c, "put", "rival", "k", "2")
+	homeport(t, c, "put", "racing", "order", "1")
+	inTheCut := filepath.Join(t.TempDir(), "backup")
+	homeport(t, c, "backup", inTheCut, "--tenant", "acme")
 	homeport(t, c, "failover", "--from", "east", "--yes")
 	west := c.Client().In(pb.West)
 	c.Must(errors.Join(placeOrder(ctx, west, "survivors-1"), placeOrder(ctx, west, "survivors-2")))
@@ -208,26 +217,65 @@ func TestARestoreKeepsOrNamesTheEarlierWritesThatWereReplayedLater(t *testing.T)
 
 	before := past.Spell(momentBetweenWrites().UnixMilli())
 	homeport(t, c, "add", "acme", "stock", "/n", "--by", "-1000")
-	var forced string
+	refused := func(item string, args ...string) {
+		t.Helper()
+		for _, how := range []string{"--dry-run", "--yes"} {
+			said, err := harness.Run(t, append([]string{"restore", how, "--cluster", c.LayoutPath()}, args...)...)
+			if err == nil || item == "" || !strings.Contains(said, item) {
+				t.Errorf("%v %s should name %s, and says: %v\n%s", args, how, item, err, said)
+			}
+		}
+	}
+	items := map[string]string{}
 	for item, err := range west.Stranded(ctx, "", pb.StrandedState_STRANDED_STATE_OPEN) {
 		c.Must(err)
+		if item.Tenant == "acme" {
+			refused(item.Id, inTheCut) // The backup has the order, and not its key.
+		}
+		if item.Tenant == "racing" {
+			restoreBesideAReplay(t, c, item)
+			continue
+		}
 		_, err = west.Replay(ctx, item.Id, item.Tenant == "rival")
 		c.Must(err)
-		if item.Tenant == "rival" {
-			forced = item.Id
-		}
+		items[item.Tenant] = item.Id
 	}
 	a.awaitPast(time.Now())
 	for range 2 {
 		homeport(t, c, "restore", a.dir, "--at", before, "--tenant", "acme", "--yes")
 		demandSoundShop(t, c, 3)
 	}
-	for _, how := range []string{"--dry-run", "--yes"} {
-		said, err := harness.Run(t, "restore", a.dir, "--at", before, "--tenant", "rival", how, "--cluster", c.LayoutPath())
-		if err == nil || forced == "" || !strings.Contains(said, forced) {
-			t.Errorf("with %s it undoes %s, and says: %v\n%s", how, forced, err, said)
+	refused(items["rival"], a.dir, "--at", before, "--tenant", "rival")
+
+	homeport(t, c, "restore", inTheCut, "--yes")
+	demandSoundShop(t, c, 1)
+
+	// The ledger goes with its tenant, and only the archive knows of the replay.
+	homeport(t, c, "tenant", "delete", "acme", "--yes")
+	refused(items["acme"], a.dir, "--at", before, "--tenant", "acme")
+	homeport(t, c, "restore", a.dir, "--at", beforeTheCut, "--tenant", "acme", "--yes")
+	demandSoundShop(t, c, 0)
+}
+
+// restoreBesideAReplay replays an item once a restore has read the ledger, and has made its first write.
+func restoreBesideAReplay(t *testing.T, c *harness.Cluster, item *pb.StrandedWrite) {
+	backup, err := archive.Check(bytes.NewReader(homeport(t, c, "backup", "-", "--tenant", item.Tenant)))
+	c.Must(err)
+	homeport(t, c, "put", item.Tenant, "damage", "1")
+	tools := toolsFor(c)
+	replay := sync.OnceFunc(func() {
+		if _, err := tools.Client.Replay(t.Context(), item.Id, false); err != nil {
+			t.Error(err)
 		}
+	})
+	tools.Progress = func(archive.Totals) { replay() }
+	_, err = tools.Restore(t.Context(), backup, planAs(t, tools, item.Tenant, item.Tenant))
+	if !errors.Is(err, archive.ErrUndoesWrite) || !strings.Contains(err.Error(), item.Id) {
+		t.Errorf("%s was replayed during the restore, which says: %v", item.Id, err)
 	}
+	_, err = tools.Restore(t.Context(), backup, planAs(t, tools, item.Tenant, item.Tenant))
+	c.Must(err)
+	homeport(t, c, "get", item.Tenant, "order")
 }
 
 func TestARestoreThatCorrectsAnotherConfirmsRepeatsAgain(t *testing.T) {

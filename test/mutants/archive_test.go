@@ -44,8 +44,8 @@ var archiveMutants = []mutant{
 	},
 	{
 		"archive: overwrite a tenant that an old backup may not be of",
-		[]edit{{"../operate/archive/identity.go", "case !sure:", "case !sure && false:"}},
-		catcher{"test/commands", "TestAnOldBackupOverwritesNoTenantWhoseBeginningIsForgotten"},
+		[]edit{{"../operate/archive/identity.go", "== nil:\n\t\treturn ErrAnother", "== nil:\n\t\treturn nil"}},
+		catcher{"test/commands", "TestAnOldBackupOverwritesNoTenantUnlessThatIsNamed"},
 	},
 	{
 		"archive: take a creation that was repeated for the tenant that was planned",

@@ -80,7 +80,10 @@ var orderingMutants = []mutant{
 		"now := max(here, there)", "now := here", catcher{"internal/operate/archive", "TestARestoreWithAWrongCalendarPassesAnEarlierOne"}),
 	{
 		"restore sequences where their backup left them",
-		[]edit{{"shard/numbering/numbering.go", "max(highest, taken) + (now - min(now, taken))", "highest + (now-taken)*0"}},
+		[]edit{{
+			"shard/numbering/numbering.go", "max(highest+generation.Epochs(1), taken) + (now - min(now, taken))",
+			"highest + (now-taken)*0",
+		}},
 		catcher{"internal/core/shard/numbering", "TestARestorePassesARecoveryThatFollowedItsBackup"},
 	},
 }

@@ -44,18 +44,58 @@ var restoreMutants = []mutant{
 	},
 	{
 		"restore: confirm the repeat of an undone write",
-		[]edit{{"shard/apply/idempotency_restores.go", "run.First <= write.Seq &&", "false &&"}},
+		[]edit{{"shard/rules/restores.go", "run.First <= seq &&", "false &&"}},
 		catcher{"test/commands", "TestTheRunbookIsFollowedWordForWordWhileBuyersWrite"},
 	},
 	{
 		"restore: take no earlier restore back",
-		[]edit{{"shard/apply/idempotency_restores.go", "restore.Began > asOf", "false"}},
+		[]edit{{"shard/rules/restores.go", "restore.Began > asOf", "false"}},
 		catcher{"test/stories/ordering", "TestARepeatFollowsTheRestoresThatTheRecordsComeFrom"},
 	},
 	{
 		"restore: name the survivor's writes",
-		[]edit{{"shard/apply/idempotency_restores.go", " && write.Epoch <= run.Epoch", ""}},
+		[]edit{{"shard/rules/restores.go", " && epoch <= run.Epoch", ""}},
 		catcher{"test/stories/ordering", "TestAReplayedRestoreNamesNoWriteOfTheSurvivor"},
+	},
+	{
+		"restore: trust the end of a restore that another may have undone",
+		[]edit{{"shard/rules/restores.go", "restore.Ended <= sureThrough", "restore.Ended <= max(asOf, sureThrough)"}},
+		catcher{"test/stories/ordering", "TestARestoreThatHasEndedCountsOnlyUntilAnotherMayUndoIt"},
+	},
+	{
+		"restore: name no write that was replayed with it",
+		[]edit{{"shard/rules/restores.go", "item.RemadeBy == write.Seq", "false"}},
+		catcher{"test/stories/ordering", "TestAReplayedRestoreNamesTheWritesThatWereReplayedWithIt"},
+	},
+	{
+		"restore: supersede a write by a retry that is undone",
+		[]edit{{"shard/rules/ledger_same_key.go", "if s.UndoneByRestore(", "if false && s.UndoneByRestore("}},
+		catcher{"test/stories/ordering", "TestAWriteWhoseRetryARestoreUndidBeforeTheRejoinStaysOpen"},
+	},
+	{
+		"restore: count a raise as epoch bumps",
+		[]edit{{"shard/apply/handover_restores.go", "h.ImportedEpochs = h.Epoch - t.Epoch", ""}},
+		catcher{"test/stories/ordering", "TestARestoreRaisesTheEpochOfATenantThatExists"},
+	},
+	{
+		"restore: count a stranded raise as epoch bumps",
+		[]edit{{"shard/apply/kind_raise.go", "h.RestoredBase", "0"}},
+		catcher{"test/stories/ordering", "TestAStrandedRaiseOfARestoreSwallowsNoEpochBump"},
+	},
+	{
+		"restore: bring back a stranded write that is open",
+		[]edit{{"../operate/archive/stranded.go", "len(open) > 0", "len(open) < 0"}},
+		catcher{"test/commands", "TestARestoreKeepsOrNamesTheEarlierWritesThatWereReplayedLater"},
+	},
+	{
+		"restore: look at no ledger after the last write",
+		[]edit{{"../operate/archive/replays.go", "len(ids) == 0", "len(ids) >= 0"}},
+		catcher{"test/commands", "TestARestoreKeepsOrNamesTheEarlierWritesThatWereReplayedLater"},
+	},
+	{
+		"archive: count no replays",
+		[]edit{{"../operate/archive/follow/batch.go", "p.replays++", ""}},
+		catcher{"internal/operate/archive/follow", "TestEveryTimeIsRestoredWholeOrRefusedForCause"},
 	},
 	{
 		"restore: keep a write that was superseded",

@@ -11,6 +11,7 @@ import (
 
 	"tidewell.dev/homeport/internal/release"
 	"tidewell.dev/homeport/test/harness"
+	"tidewell.dev/homeport/test/releases"
 )
 
 var tenants = []string{"of-east", "of-west", "moved", "imported", "imported-high"}
@@ -228,7 +229,13 @@ func (s *site) expectEpochsToRise(fault func() (raised []string)) {
 }
 
 func (s *site) expectTheBackupToRestore() {
-	s.run("restore", "old.backup", "--yes")
+	restore := []string{"restore", "old.backup", "--yes"}
+	if s.founder == releases.First || s.founder == releases.Second { // Their backups cannot show whose they are.
+		for _, name := range tenants {
+			restore = append(restore, "--tenant", name)
+		}
+	}
+	s.run(restore...)
 	s.run("verify")
 	s.expectFeatures("west-0")
 	for _, w := range s.writes {

@@ -30,8 +30,8 @@ func RestoreCommand() *cobra.Command {
 		Short: "Make tenants what they are in a backup, or were at a time in an archive",
 		Long: `Checks the whole file, says what it will do, and asks. Then it puts the records that differ and deletes
 those made since, as new writes that replicate like any others. Each tenant gets the saved indexes and
-quota, and loses any others. No epoch goes back: a tenant keeps the one it has, and a missing tenant is
-created far above the backup's.
+quota, and loses any others. No epoch goes back: the saved tenant keeps the one it has, and any other
+gets one far above the backup's.
 
 A tenant is restored in several commits, so stop its writers first. It is safe to repeat. To fetch a
 few records back, restore the tenant under another name with --as, and copy them.
@@ -76,7 +76,10 @@ func (f *restoreFlags) run(s *session.Session, path string) error {
 	if err != nil {
 		return fmt.Errorf("nothing was changed: %w", err)
 	}
-	backup.ExactTime = src.moment != nil
+	if src.moment != nil {
+		backup.ExactTime = true
+		backup.LaterReplays = src.moment.LaterReplays
+	}
 	plan, outlook, err := f.plan(s, backup)
 	if err != nil {
 		return err

@@ -21,6 +21,9 @@ type Backup struct {
 	Taken time.Time
 	// ExactTime may be set if each tenant is as of just that time, and not of some moment after it.
 	ExactTime bool
+	// LaterReplays may be set to the replays, after that time, of writes that may have been acknowledged before it. They
+	// are by tenant, which need not be one of the backup's: its creation may have been stranded too.
+	LaterReplays map[string][]Replay
 	// Records counts those of each tenant that can be restored.
 	Records map[string]int
 	// Unusable says why each other tenant cannot be.

@@ -21,14 +21,15 @@ type circumstances struct {
 	level release.Level
 	// notAdmin is as in writesAsNoAdmin.
 	notAdmin bool
-	// linkDown is true if no region said otherwise. survivor has taken the other over, so nothing strands its writes.
+	// linkDown is true if either region said so, since one notices a cut before the other.
+	// survivor has taken the other over, so nothing strands its writes.
 	linkDown bool
 	survivor pb.Region
 }
 
 func (now circumstances) isCut() bool { return now.linkDown && now.survivor == 0 }
 
-func (now circumstances) lacksRolling() bool { return now.level != 0 && now.level < release.Rolling }
+func (now circumstances) lacks(level release.Level) bool { return now.level != 0 && now.level < level }
 
 func (c Cluster) circumstances(ctx context.Context) circumstances {
 	now := c.linkState(ctx)
@@ -56,12 +57,9 @@ func (c Cluster) linkState(ctx context.Context) (now circumstances) {
 			continue
 		}
 		now.level = max(now.level, release.Level(status.GetVersions().GetFeatureLevel()))
-		now.linkDown = !status.GetLink().GetUp()
+		now.linkDown = now.linkDown || !status.GetLink().GetUp()
 		if status.State == "serving" && status.Deposed == region.Other() {
 			now.survivor = region
-			break
-		}
-		if !now.linkDown && status.State == "serving" {
 			break
 		}
 	}

@@ -34,24 +34,33 @@ func sameTenant(a, b *pb.Tenant) bool {
 // landmarkAge is half of what a history keeps. A change of that age outlasts as many more, and the undoing of as many.
 const landmarkAge = 16
 
-// landmarkOf returns the change of epoch by which a backup knows a tenant, or nothing if the tenant shows none.
+// landmarkOf returns the change of epoch by which a backup knows a tenant, or nothing if the tenant shows none. That is
+// its creation, which lasts for good, unless the tenant does not show that.
 func landmarkOf(t *pb.Tenant) string {
-	if len(t.History) == 0 {
+	switch {
+	case t.Created != nil:
+		return spellChange(t.Created)
+	case len(t.History) == 0:
 		return ""
 	}
-	return spellHistory(t)[max(0, len(t.History)-landmarkAge)]
+	return spellChange(t.History[max(0, len(t.History)-landmarkAge)])
+}
+
+func spellChange(change *pb.EpochChange) string {
+	return fmt.Sprintf("%d@%d", change.Epoch, change.UnixMs)
 }
 
 func spellHistory(t *pb.Tenant) []string {
 	changes := make([]string, len(t.History))
 	for i, change := range t.History {
-		changes[i] = fmt.Sprintf("%d@%d", change.Epoch, change.UnixMs)
+		changes[i] = spellChange(change)
 	}
 	return changes
 }
 
 func (saved *line) sharesLandmark(t *pb.Tenant) bool {
-	return slices.Contains(spellHistory(t), saved.Landmark)
+	isCreation := t.Created != nil && spellChange(t.Created) == saved.Landmark
+	return isCreation || slices.Contains(spellHistory(t), saved.Landmark)
 }
 
 // again returns a tenant as its owner has it now, and never another of its name.
@@ -88,35 +97,16 @@ func (saved *line) sharesCreation(t *pb.Tenant) bool {
 	return saved.Creation != nil && *saved.Creation == t.Creation && saved.FirstHome == t.FirstHome.Name()
 }
 
-// prove returns nil only if a tenant, with its history, is the one that was saved.
-func (c Cluster) prove(ctx context.Context, b *Backup, t *pb.Tenant) error {
-	saved := b.own[t.Name]
-	switch same, sure := b.mayBeOf(t); {
-	case !same:
-		return errLacksSaved
-	case !sure:
-		return ErrAnother
-	case saved.Creation == nil:
-		return nil
-	}
-	return c.proveByPast(ctx, saved, t)
-}
-
-// isSaved is true only on proof, and takes no backup's date for one.
-func (c Cluster) isSaved(ctx context.Context, saved *line, t *pb.Tenant) (bool, error) {
-	if !saved.sharesCreation(t) || t.Epoch < saved.Epoch {
-		return false, nil
-	}
-	err := c.proveByPast(ctx, saved, t)
-	if errors.Is(err, ErrAnother) || errors.Is(err, client.ErrInvalid) {
-		return false, nil
-	}
-	return err == nil, err
-}
-
-// proveByPast takes a tenant that has the saved one's creation.
-func (c Cluster) proveByPast(ctx context.Context, saved *line, t *pb.Tenant) error {
+// prove returns nil only if a tenant, with its history, is the one that was saved. A backup from before 0.3.0 has only
+// epochs and dates, which another cluster's tenant may fit as well. So it proves nothing.
+func (c Cluster) prove(ctx context.Context, saved *line, t *pb.Tenant) error {
 	switch {
+	case t.Epoch < saved.Epoch:
+		return errLacksSaved
+	case saved.Creation == nil:
+		return ErrAnother
+	case !saved.sharesCreation(t):
+		return errLacksSaved
 	case saved.sharesLandmark(t):
 		return nil
 	case saved.Token == "":
@@ -130,24 +120,13 @@ func (c Cluster) proveByPast(ctx context.Context, saved *line, t *pb.Tenant) err
 	return err
 }
 
-// mayBeOf says whether the backup can be of a tenant, by its creation. One from before 0.3.0 names no creation,
-// so the tenant's history must show whether it existed when that backup was taken. A history has only the last epochs.
-func (b *Backup) mayBeOf(t *pb.Tenant) (same, sure bool) {
-	saved := b.own[t.Name]
-	if t.Epoch < saved.Epoch {
-		return false, true
+// isSaved is true only on proof. An error says that the cluster could not be asked.
+func (c Cluster) isSaved(ctx context.Context, saved *line, t *pb.Tenant) (bool, error) {
+	err := c.prove(ctx, saved, t)
+	if errors.Is(err, ErrAnother) || errors.Is(err, client.ErrInvalid) {
+		return false, nil
 	}
-	if saved.Creation != nil {
-		return saved.sharesCreation(t), true
-	}
-	existed := slices.ContainsFunc(t.History, func(change *pb.EpochChange) bool {
-		return change.Epoch <= saved.Epoch && change.UnixMs <= b.Taken.UnixMilli()
-	})
-	complete := len(t.History) > 0 && t.History[0].Cause == pb.KindCreation
-	if existed || complete || t.FirstEpoch > saved.Epoch {
-		return existed, true
-	}
-	return true, false
+	return err == nil, err
 }
 
 // isUndone reports whether a read was refused because its token's write is no longer in force.

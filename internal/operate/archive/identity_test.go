@@ -1,44 +1,35 @@
 package archive
 
 import (
+	"errors"
 	"testing"
-	"time"
 
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
 func TestABackupIsOfOneTenantOfItsName(t *testing.T) {
-	const taken = 1000
 	for name, c := range map[string]struct {
 		savedCreation *uint64
 		epoch         uint64
 		createdMs     int64
 		same          bool
 	}{
-		"itself, whatever the clocks say":     {new(uint64(7)), 5, taken + 1, true},
-		"another with the same epoch":         {new(uint64(9)), 5, taken - 1, false},
-		"another, made by the same request":   {new(uint64(7)), 3, taken - 1, false},
-		"itself, in an older backup":          {nil, 5, taken - 1, true},
-		"a later one, beside an older backup": {nil, 5, taken + 1, false},
+		"itself":                                 {new(uint64(7)), 5, 1000, true},
+		"another with the same epoch":            {new(uint64(9)), 5, 1000, false},
+		"another, made by the same request":      {new(uint64(7)), 3, 1000, false},
+		"the same request's, in another cluster": {new(uint64(7)), 5, 999, false},
+		"an earlier one, beside an older backup": {nil, 5, 999, false},
+		"a later one, beside an older backup":    {nil, 5, 1001, false},
 	} {
-		b := &Backup{Taken: time.UnixMilli(taken), own: map[string]*line{"acme": {Epoch: 5, Creation: c.savedCreation}}}
-		history := []*pb.EpochChange{{Epoch: c.epoch, UnixMs: c.createdMs, Cause: pb.KindCreation}}
-		got, sure := b.mayBeOf(&pb.Tenant{Name: "acme", Epoch: c.epoch, Creation: 7, History: history})
-		if got != c.same || !sure {
-			t.Errorf("%s: taken for the backup's tenant: %v", name, got)
+		saved := &line{Epoch: 5, Creation: c.savedCreation}
+		if saved.Creation != nil {
+			saved.FirstHome, saved.Landmark = "east", "5@1000"
 		}
-	}
-}
-
-func TestAHistoryThatHasLostItsBeginningDoesNotDateATenant(t *testing.T) {
-	b := &Backup{Taken: time.UnixMilli(1000), own: map[string]*line{"acme": {Epoch: 5}}}
-	history := []*pb.EpochChange{{Epoch: 45, UnixMs: 2000, Cause: "move"}}
-	moved := &pb.Tenant{Name: "acme", Epoch: 45, FirstEpoch: 5, History: history}
-	if same, sure := b.mayBeOf(moved); !same || sure {
-		t.Errorf("a tenant that has moved often: the same: %v, sure: %v", same, sure)
-	}
-	moved.FirstEpoch = 7
-	if same, sure := b.mayBeOf(moved); same || !sure {
-		t.Errorf("one that began above the saved epoch: the same: %v, sure: %v", same, sure)
+		history := []*pb.EpochChange{{Epoch: c.epoch, UnixMs: c.createdMs, Cause: pb.KindCreation}}
+		present := &pb.Tenant{Name: "acme", Epoch: c.epoch, Creation: 7, FirstHome: pb.East, History: history}
+		err := Cluster{}.prove(t.Context(), saved, present)
+		if c.same && err != nil || !c.same && !errors.Is(err, ErrAnother) {
+			t.Errorf("%s: %v", name, err)
+		}
 	}
 }

@@ -283,7 +283,7 @@ func (im *importer) importBatch(ctx context.Context, b *batch) error {
 // prepare does what a tenant's own line asks for before the records that follow it.
 func (im *importer) prepare(ctx context.Context, t *pb.Tenant, own *line) error {
 	if own.Numbers != nil {
-		if _, err := im.passNumbers(ctx, t, own, time.Now()); err != nil {
+		if _, err := im.passNumbers(ctx, t, own, time.Now(), &pb.Next{}); err != nil {
 			return err
 		}
 	}

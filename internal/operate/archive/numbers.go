@@ -23,8 +23,10 @@ func (l *line) highestNumber() uint64 {
 // passNumbers has a tenant's sequences go on above every number that the saved tenant has given, before it was saved or
 // after. It returns its write, or nil if it made none. Only the very tenant that was saved has never stopped counting.
 // A line with no numbers proves nothing, since the first may have come a moment later.
+//
+// It completes the operation that it is given, which may ask for more.
 func (w *writer) passNumbers(
-	ctx context.Context, t *pb.Tenant, own *line, taken time.Time,
+	ctx context.Context, t *pb.Tenant, own *line, taken time.Time, pass *pb.Next,
 ) (*pb.CommitResponse, error) {
 	saved := own.highestNumber()
 	if t.GetNumbers() >= saved {
@@ -37,11 +39,14 @@ func (w *writer) passNumbers(
 		return nil, err
 	}
 	// If a takeover stranded this write, the survivor would give the numbers that the restored records have.
-	pass := &pb.Op{Next: &pb.Next{RestoresAbove: above}}
-	last, err := w.commitTo(ctx, t, []*pb.Op{pass}, client.Safe())
+	pass.RestoresAbove = above
+	asksMore := pass.RestoresEpochAbove != 0 || pass.RestoreOnlyDeletes
+	last, err := w.commitTo(ctx, t, []*pb.Op{{Next: pass}}, client.Safe())
 	switch {
-	case errors.Is(err, client.ErrConflict) && saved == 0: // The upgrade is not finished.
+	case errors.Is(err, client.ErrConflict) && saved == 0 && !asksMore: // The upgrade is not finished.
 		return nil, nil
+	case err == nil && last.Epoch <= pass.RestoresEpochAbove:
+		return nil, errors.New("its epoch was not raised, since its shard has yet to finish the upgrade")
 	case err != nil:
 		return nil, fmt.Errorf("its sequences could not be restored: %w", err)
 	}

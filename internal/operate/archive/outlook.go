@@ -14,6 +14,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"tidewell.dev/homeport/client"
+	"tidewell.dev/homeport/internal/limits"
+	"tidewell.dev/homeport/internal/release"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
@@ -35,6 +37,10 @@ type goal struct {
 	present *pb.Tenant
 	// inPlace says that this is the very tenant that was saved.
 	inPlace bool
+	// ofStrandedBranch says that its last saved writes are not in force. Nothing then shows which items it lacks.
+	ofStrandedBranch bool
+	// raisesEpoch is as judgeEpoch finds.
+	raisesEpoch bool
 	// remade are the writes of replays.go, and amended has the records that they name, after them.
 	remade  []*pb.StrandedWrite
 	amended documents
@@ -92,9 +98,10 @@ func (c Cluster) Foresee(ctx context.Context, b *Backup, plan *Plan) (*Outlook, 
 	for _, tenant := range slices.Sorted(maps.Keys(o.tenants)) {
 		g := o.tenants[tenant]
 		if g.obstacle == nil {
-			g.obstacle = cmp.Or(o.cluster.obstacleTo(b, tenant, g), g.judgeEpoch(tenant, plan))
+			g.obstacle = cmp.Or(o.cluster.obstacleTo(b, tenant, g), g.judgeEpoch(plan, o.cluster))
 		}
 		if g.obstacle == nil {
+			g.nameLaterReplays(tenant, b.LaterReplays[tenant])
 			g.noteSettings()
 			o.Notes = append(o.Notes, g.notes...)
 		}
@@ -130,7 +137,11 @@ func (c Cluster) lookAtTenants(ctx context.Context, b *Backup, plan *Plan, goals
 			}
 			if g.obstacle == nil && tenant == was.Name && !hasNoLedger() {
 				listing.Go(func() error {
-					g.remade, g.obstacle = c.ownerOf(g.present).remadeSince(ctx, tenant, b.Taken.UnixMilli())
+					owner := c.ownerOf(g.present)
+					g.remade, g.obstacle = owner.remadeSince(ctx, tenant, b.Taken.UnixMilli())
+					if g.obstacle == nil && g.inPlace {
+						g.obstacle = owner.judgeStranded(ctx, g, b.Taken)
+					}
 					return nil
 				})
 			}
@@ -183,7 +194,7 @@ func (b *Backup) tryRecords(goals map[string]*goal) error {
 func (g *goal) amend(indexes map[string]*indexRows, exactTime bool) {
 	var kept, undone []string
 	for _, item := range g.remade {
-		if g.own.hasStranded(item) || g.keep(item, indexes, exactTime) {
+		if g.own.hasStranded(item) || !g.ofStrandedBranch && g.keep(item, indexes, exactTime) {
 			kept = append(kept, item.Id)
 		} else {
 			undone = append(undone, item.Id)
@@ -196,8 +207,9 @@ func (g *goal) amend(indexes map[string]*indexRows, exactTime bool) {
 		g.note("it keeps these earlier writes, which were stranded and later replayed: %s", strings.Join(kept, " "))
 	}
 	if len(undone) > 0 {
-		g.shortfall = fmt.Errorf("%w, stranded, and made again later; look at each with `homeport stranded show`, "+
+		named := fmt.Errorf("%w, stranded, and made again later; look at each with `homeport stranded show`, "+
 			"and make it again if they lack it: %s", ErrUndoesWrite, strings.Join(undone, " "))
+		g.shortfall = errors.Join(g.shortfall, named)
 	}
 }
 
@@ -250,15 +262,17 @@ func (g *goal) room(t *pb.Tenant) uint64 {
 	return g.bytes
 }
 
-// judgeEpoch is for a tenant that was created anew under the saved one's name. Nothing can raise its epoch past those
-// that the saved tenant's clients have been told are stale, so it is filled only if the operator names it.
-func (g *goal) judgeEpoch(savedName string, plan *Plan) error {
+// judgeEpoch is for a tenant that exists, and is not proved to be the saved one. Its epoch is to pass all that the
+// saved tenant's clients may know. If it cannot, a tenant that was only made ready is filled only if it is named.
+func (g *goal) judgeEpoch(plan *Plan, now circumstances) error {
 	switch t := g.present; {
-	case t == nil || t.Name != savedName || t.Epoch >= g.own.Epoch:
-	case plan.unused[t.Name] && t.Seq == 0:
-		return fmt.Errorf("it was created under epoch %d, and the saved tenant had reached %d; delete it and name it with "+
-			"--tenant, or just name it if no client sends epochs", t.Epoch, g.own.Epoch)
-	default:
+	case t == nil || g.inPlace:
+	case !now.lacks(release.RestoresRaiseEpochs) && g.own.creatable(limits.RestoredEpoch) == nil:
+		g.raisesEpoch = true
+	case plan.unused[t.Name]:
+		return errors.New("its epoch cannot be raised past the saved tenant's, as a rule since the cluster's upgrade " +
+			"is not finished; finish that, or name it with --tenant if no client sends epochs")
+	case t.Epoch < g.own.Epoch:
 		g.note("it keeps epoch %d, though the saved tenant had reached %d", t.Epoch, g.own.Epoch)
 	}
 	return nil
@@ -293,11 +307,11 @@ func (now circumstances) obstacleTo(b *Backup, tenant string, g *goal) error {
 	switch {
 	case g.present == nil && b.uncreatable[tenant] != nil:
 		return b.uncreatable[tenant]
-	case now.lacksRolling() && (g.changesIndexes() || b.needRolling[tenant]):
+	case now.lacks(release.Rolling) && (g.changesIndexes() || b.needRolling[tenant]):
 		return errors.New("its indexes, keys or sequences need the cluster's upgrade to be finished")
 	case now.isCut() && g.changesIndexes():
 		return errors.New("its indexes cannot be changed while the link is down")
-	case now.isCut() && !g.inPlace && !now.lacksRolling():
+	case now.isCut() && !g.inPlace && !now.lacks(release.Rolling):
 		return errors.New("its sequences could not be restored while the link is down")
 	case now.notAdmin && (changesQuota || !g.inPlace):
 		return errNeedsAdmin

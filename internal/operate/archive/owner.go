@@ -153,6 +153,13 @@ func (r *receipts) keepQuota(tenant string, maxBytes *uint64) {
 	r.quotas[tenant] = maxBytes
 }
 
+// keeps reports whether a tenant's work has begun, and has not been dropped.
+func (r *receipts) keeps(tenant string) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.tenants[tenant] != nil
+}
+
 func (r *receipts) drop(tenant string) {
 	r.mu.Lock()
 	defer r.mu.Unlock()

@@ -107,6 +107,11 @@ func (c Cluster) PlanAll(ctx context.Context, b *Backup) (*Plan, error) {
 	for i, name := range names {
 		p.add(name, verdicts[i])
 	}
+	for _, name := range slices.Sorted(maps.Keys(b.LaterReplays)) {
+		if b.own[name] == nil && p.present[name] == nil && deleted[name] == nil {
+			p.add(name, errLacksReplays(b.LaterReplays[name]))
+		}
+	}
 	return p, nil
 }
 
@@ -141,7 +146,7 @@ func (c Cluster) judgePresent(ctx context.Context, b *Backup, listed *pb.Tenant,
 	if t.Seq == 0 && !saved.sharesLandmark(t) && intact() {
 		return errUnused
 	}
-	return c.prove(ctx, b, t)
+	return c.prove(ctx, saved, t)
 }
 
 // hasUndoneNothing reports whether the cluster is known to have had no takeover and no loss.
@@ -163,7 +168,7 @@ func (c Cluster) judgeReused(ctx context.Context, b *Backup, deleted, present *p
 	}
 	t, err := c.atOwner(ctx, deleted.Name, "")
 	if err == nil {
-		err = c.prove(ctx, b, t)
+		err = c.prove(ctx, saved, t)
 	}
 	if errors.Is(err, client.ErrTenantNotFound) || errors.Is(err, errLacksSaved) {
 		return c.whyLeftOut(ctx, saved)

@@ -8,6 +8,9 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
+
+	"golang.org/x/sync/errgroup"
 
 	"tidewell.dev/homeport/internal/edit"
 	pb "tidewell.dev/homeport/proto/homeportv1"
@@ -16,9 +19,95 @@ import (
 // A write may have been acknowledged before a backup's time, stranded, and made again from the ledger after that time.
 // The backup lacks it, and its item is closed. So a restore makes it once more, on the saved records, before it
 // compares those with the tenant's. If they do not allow that, it names the item and fails.
+//
+// That takes the saved tenant's ledger. Where that is gone, the restore names the replays that an archive has.
 
 // ErrUndoesWrite means that a restored tenant may lack a write that was acknowledged before the backup's time.
 var ErrUndoesWrite = errors.New("the restored records may lack a write that was acknowledged before their time")
+
+// Replay is the write that made a stranded one again.
+type Replay struct {
+	// Item is the stranded write's id.
+	Item       string
+	Epoch, Seq uint64
+	// Time is as `restore --at` takes it.
+	Time string
+}
+
+// errLacksReplays names some, for a tenant that has no ledger to keep them by.
+func errLacksReplays(replays []Replay) error {
+	var named []string
+	for _, r := range replays {
+		named = append(named, fmt.Sprintf("%s (seq %d, at %s)", r.Item, r.Seq, r.Time))
+	}
+	return fmt.Errorf("%w, stranded, and replayed later; `homeport history` shows a record's replays, and a copy as of "+
+		"a replay's time has it; make each again that the records lack: %s", ErrUndoesWrite, strings.Join(named, ", "))
+}
+
+// nameLaterReplays takes an archive's, and follows amend. A copy is only for looking at, so it gets a note.
+func (g *goal) nameLaterReplays(savedName string, replays []Replay) {
+	inLedger := g.remadeIDs()
+	replays = slices.DeleteFunc(slices.Clone(replays), func(r Replay) bool { return inLedger[r.Item] })
+	switch {
+	case g.inPlace || len(replays) == 0:
+	case g.own.Tenant == savedName:
+		g.shortfall = errors.Join(g.shortfall, errLacksReplays(replays))
+	default:
+		g.note("%v", errLacksReplays(replays))
+	}
+}
+
+func (g *goal) remadeIDs() map[string]bool {
+	ids := map[string]bool{}
+	for _, item := range g.remade {
+		ids[item.Id] = true
+	}
+	return ids
+}
+
+// nameReplaysMeanwhile comes after a restore's last write. It returns an error for each tenant whose ledger has made an
+// earlier write again since Foresee read it, as a bulk replay does with no client. The restore may have undone that.
+func (c Cluster) nameReplaysMeanwhile(ctx context.Context, b *Backup, goals map[string]*goal) []error {
+	if c.hasUndoneNothing(ctx) {
+		return nil
+	}
+	names := slices.Sorted(maps.Keys(goals))
+	failures := make([]error, len(names))
+	var listing errgroup.Group
+	listing.SetLimit(listingsAtOnce)
+	for i, name := range names {
+		if g := goals[name]; g.present != nil && g.own.Tenant == name {
+			listing.Go(func() error {
+				if err := c.nameUnforeseen(ctx, g, b.Taken.UnixMilli()); err != nil {
+					failures[i] = fmt.Errorf("tenant %s: %w", name, err)
+				}
+				return nil
+			})
+		}
+	}
+	_ = listing.Wait() // They are in failures.
+	return failures
+}
+
+func (c Cluster) nameUnforeseen(ctx context.Context, g *goal, takenUnixMs int64) error {
+	owned, err := c.again(ctx, g.present)
+	if err != nil {
+		return err
+	}
+	items, err := c.ownerOf(owned).remadeSince(ctx, g.own.Tenant, takenUnixMs)
+	foreseen := g.remadeIDs()
+	var ids []string
+	for _, item := range items {
+		if !foreseen[item.Id] {
+			ids = append(ids, item.Id)
+		}
+	}
+	if len(ids) == 0 {
+		return err
+	}
+	return fmt.Errorf("%w, and was replayed while the command ran; run it again once the replays have ended, "+
+		"which keeps them: %s", ErrUndoesWrite, strings.Join(ids, " "))
+}
 
 // listingsAtOnce of the ledger are asked for, since each may take megabytes of a node's memory.
 const listingsAtOnce = 2

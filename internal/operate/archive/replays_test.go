@@ -5,8 +5,8 @@ import (
 	"fmt"
 	"testing"
 
+	"tidewell.dev/homeport/internal/release"
 	pb "tidewell.dev/homeport/proto/homeportv1"
-	"tidewell.dev/homeport/test/knownissue"
 )
 
 // strandedOrder took one of five crates, and was given the number 7.
@@ -97,19 +97,76 @@ func TestAReplayThatAUniqueIndexRefusesIsNamedAndTheIndexStays(t *testing.T) {
 
 func TestATenantThatWasMadeReadyIsFilledOnlyAboveTheSavedEpochs(t *testing.T) {
 	plan := &Plan{unused: map[string]bool{"shop": true}}
-	judge := func(savedEpoch uint64) error {
+	for _, savedEpoch := range []uint64{1, 5} {
 		g := &goal{own: line{Tenant: "shop", Epoch: savedEpoch}, present: &pb.Tenant{Name: "shop", Epoch: 1}}
-		return g.judgeEpoch("shop", plan)
+		if g.judgeEpoch(plan, circumstances{level: release.RestoresRaiseEpochs - 1}) == nil {
+			t.Errorf("it is filled, and keeps an epoch from which the saved tenant went on to %d", savedEpoch)
+		}
+		if err := g.judgeEpoch(plan, circumstances{level: release.RestoresRaiseEpochs}); err != nil || !g.raisesEpoch {
+			t.Errorf("its epoch is not raised past %d: %v", savedEpoch, err)
+		}
 	}
-	t.Run("below them", func(t *testing.T) {
-		if judge(5) == nil {
-			t.Error("it is filled under an epoch that was stale")
+}
+
+func TestAReplayIsKeptOnlyIfItsChecksHold(t *testing.T) {
+	open := []byte(`{"/open":true}`)
+	for name, c := range map[string]struct {
+		check *pb.Op
+		shop  string
+		kept  bool
+	}{
+		"a condition that holds": {&pb.Op{If: open}, `{"open":true,"n":2}`, true},
+		"one that fails":         {&pb.Op{If: open}, `{"open":false}`, false},
+		"one of a missing one":   {&pb.Op{If: open}, ``, false},
+		"absent, as it must be":  {&pb.Op{IfAbsent: true}, ``, true},
+		"no longer absent":       {&pb.Op{IfAbsent: true}, `{}`, false},
+		"an ETag, which is lost": {&pb.Op{IfMatch: new("tag")}, `{}`, false},
+	} {
+		c.check.Key, c.check.Check = "shop", true
+		item := strandedOrder(replayed)
+		item.Asked = append(item.Asked, c.check)
+		saved := documents{"stock": []byte(`{"n":5}`), "shop": []byte(c.shop)}
+		kept := saved.keep(item, true)
+		if kept != c.kept || kept != (len(saved["order"]) > 0) || string(saved["shop"]) != c.shop {
+			t.Errorf("%s: kept is %v, with %s", name, kept, saved)
 		}
-	})
-	t.Run("at the last", func(t *testing.T) {
-		knownissue.Expect(t, 2325, "may have been used")
-		if judge(1) == nil {
-			t.Error("it is filled, and its next epochs may have been used after the backup")
+	}
+}
+
+func TestAReplayThatNoLedgerHasIsNamed(t *testing.T) {
+	replays := []Replay{{Item: "the-item"}}
+	for name, c := range map[string]struct {
+		g            goal
+		fails, notes bool
+	}{
+		"in a rebuilt cluster": {goal{own: line{Tenant: "shop"}}, true, false},
+		"in a copy":            {goal{own: line{Tenant: "copy"}}, false, true},
+		"in place":             {goal{own: line{Tenant: "shop"}, inPlace: true}, false, false},
+	} {
+		c.g.nameLaterReplays("shop", replays)
+		if errors.Is(c.g.shortfall, ErrUndoesWrite) != c.fails || len(c.g.notes) > 0 != c.notes {
+			t.Errorf("%s: it fails with %v, and notes %q", name, c.g.shortfall, c.g.notes)
 		}
-	})
+	}
+}
+
+func TestNoWriteIsMadeAgainOnTheRecordsOfAStrandedBranch(t *testing.T) {
+	item := strandedOrder(replayed)
+	item.Epoch, item.Seq = 1, 8 // The branch had another epoch later.
+	g := &goal{own: line{Epoch: 3, Seq: 9}, remade: []*pb.StrandedWrite{item}, ofStrandedBranch: true}
+	g.amended = documents{"stock": []byte(`{"n":4}`)}
+	g.amend(nil, true)
+	if !errors.Is(g.shortfall, ErrUndoesWrite) || string(g.amended["stock"]) != `{"n":4}` {
+		t.Errorf("the stock is %s, and the restore says: %v", g.amended["stock"], g.shortfall)
+	}
+}
+
+func TestASavedOrderPartsAtTheTakeoverThatStrandedIt(t *testing.T) {
+	history := []*pb.EpochChange{{Epoch: 1}, {Epoch: 2, AfterSeq: 5}, {Epoch: 4, AfterSeq: 20}}
+	for _, c := range []struct{ epoch, seq, inForce uint64 }{{1, 4, 4}, {1, 9, 5}, {2, 9, 9}, {3, 9, 5}, {4, 30, 30}} {
+		saved := &line{Epoch: c.epoch, Seq: c.seq}
+		if got := saved.lastSavedSeq(&pb.Tenant{History: history}); got != c.inForce {
+			t.Errorf("%+v: it is in force through %d", c, got)
+		}
+	}
 }

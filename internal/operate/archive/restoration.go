@@ -49,7 +49,12 @@ func (t *restoration) take(ctx context.Context, s *slice) {
 		t.skipped = append(t.skipped, t.own.Tenant)
 		return
 	}
-	t.failures = append(t.failures, fmt.Errorf("tenant %s: %w", t.own.Tenant, err))
+	failure := fmt.Errorf("tenant %s: %w", t.own.Tenant, err)
+	if errors.Is(err, client.ErrDiskFull) && t.present != nil && !t.onlyDeleting {
+		t.cramped = append(t.cramped, cramped{s.name, t.goal, failure})
+		return
+	}
+	t.failures = append(t.failures, failure)
 	if errors.Is(err, ErrAnother) || errors.Is(err, ErrMayBeDeleted) ||
 		errors.Is(err, ErrGone) || errors.Is(err, client.ErrConflict) {
 		t.spared++
@@ -108,9 +113,17 @@ func (t *restoration) begin(ctx context.Context) error {
 	return nil
 }
 
-// prepare removes whatever could refuse or delete a restored record, or give one of its numbers again.
+// prepare removes whatever could refuse or delete a restored record, or give one of its numbers or epochs again.
 func (t *restoration) prepare(ctx context.Context) error {
-	passed, err := t.passNumbers(ctx, t.tenant, &t.own, t.backup.Taken)
+	pass := &pb.Next{RestoreOnlyDeletes: t.onlyDeleting}
+	if t.raisesEpoch {
+		above, err := t.skipByDate(ctx, t.own.Tenant, t.own.Epoch, t.tenant.Epoch, t.backup.Taken)
+		if err != nil {
+			return err
+		}
+		pass.RestoresEpochAbove = min(above, limits.RestoredEpoch)
+	}
+	passed, err := t.passNumbers(ctx, t.tenant, &t.own, t.backup.Taken, pass)
 	if err != nil {
 		return err
 	}
@@ -163,7 +176,7 @@ func (t *restoration) findOrCreate(ctx context.Context) (*pb.Tenant, error) {
 	case t.plan.Named:
 		return nil, errors.New("it was created after the restore was planned; run that again to overwrite it")
 	}
-	return found, t.prove(ctx, t.backup, found)
+	return found, t.prove(ctx, &t.own, found)
 }
 
 // pastDamage repeats a read of the records that are to become the wanted ones, and replaces those that fail it. A
@@ -267,7 +280,7 @@ func (t *restoration) change(ctx context.Context, present, wanted map[string][]b
 func (t *restoration) nameUndoneWrites(ctx context.Context) error {
 	undone := &pb.Seqs{First: 1, Last: t.tenant.Seq, Epoch: t.tenant.Epoch}
 	if t.inPlace {
-		undone.First = min(t.own.Seq, t.lastSavedSeq()) + 1
+		undone.First = t.own.lastSavedSeq(t.tenant) + 1
 	}
 	if t.undone != nil || undone.First > undone.Last {
 		return nil
@@ -280,29 +293,19 @@ func (t *restoration) nameUndoneWrites(ctx context.Context) error {
 // an earlier restore undid and this one has brought back. Those are known only if the saved records are exactly what
 // one of the tenant's own writes left.
 func (t *restoration) declareEnd(ctx context.Context) error {
-	if t.undone == nil || !t.inPlace || !t.backup.ExactTime || t.lastSavedSeq() < t.own.Seq {
+	if t.undone == nil || !t.inPlace || !t.backup.ExactTime || t.own.lastSavedSeq(t.tenant) < t.own.Seq {
 		return nil
 	}
 	return t.declare(ctx, &pb.Next{RestoreUndoes: t.undone, RestoreEnded: true})
 }
 
 func (t *restoration) declare(ctx context.Context, what *pb.Next) error {
+	what.RestoreOnlyDeletes = t.onlyDeleting
 	_, err := t.commitTo(ctx, t.tenant, []*pb.Op{{Next: what}})
 	if errors.Is(err, client.ErrConflict) || errors.Is(err, client.ErrInvalid) {
 		return nil // The upgrade is not finished, or the node runs the previous release.
 	}
 	return err
-}
-
-// lastSavedSeq returns a write up to which the tenant's order is the saved one. A takeover may have stranded the last
-// saved writes, and given their seqs to others.
-func (t *restoration) lastSavedSeq() uint64 {
-	for _, change := range t.tenant.History {
-		if change.Epoch > t.own.Epoch {
-			return change.AfterSeq
-		}
-	}
-	return t.own.Seq
 }
 
 // differences returns the commits that turn one set of records into another.

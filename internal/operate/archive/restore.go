@@ -34,7 +34,12 @@ func (c Cluster) Restore(ctx context.Context, b *Backup, plan *Plan) (Totals, er
 	if err == nil {
 		err = r.pass(ctx, goals)
 	}
+	if err == nil {
+		err = r.deleteOnFullDisks(ctx)
+	}
 	undone := c.confirm(ctx, &r.made)
+	maps.DeleteFunc(goals, func(_ string, g *goal) bool { return !r.made.keeps(g.own.Tenant) })
+	replayed := c.nameReplaysMeanwhile(ctx, b, goals)
 	totals := r.done.totals
 	totals.Notes = outlook.Notes
 	for _, why := range undone {
@@ -46,7 +51,7 @@ func (c Cluster) Restore(ctx context.Context, b *Backup, plan *Plan) (Totals, er
 	if len(plan.Targets) == 1 {
 		totals.Token = r.lastToken
 	}
-	failures := slices.Concat(outlook.failures(true), outlook.failures(false), r.failures, undone)
+	failures := slices.Concat(outlook.failures(true), outlook.failures(false), r.failures, undone, replayed)
 	return totals, errors.Join(append(failures, err)...)
 }
 
@@ -59,11 +64,14 @@ type restorer struct {
 	compared window
 	// onlyFreeing has a pass make no change that takes room.
 	onlyFreeing bool
+	// onlyDeleting says that the tenants of a pass have every saved record already (full_disks.go).
+	onlyDeleting bool
 
 	mu       sync.Mutex
 	failures []error
 	// spared counts the failures that only kept a tenant from harm. They come at once, and say nothing of the rest.
 	spared    int
+	cramped   []cramped
 	skipped   []string
 	lastToken string
 }

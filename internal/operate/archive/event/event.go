@@ -43,7 +43,9 @@ type Event struct {
 	Token        string `json:"token,omitzero"`
 	By           string `json:"by,omitzero"`
 	ReplayOf     string `json:"replay_of,omitzero"`
-	Expired      bool   `json:"expired,omitzero"`
+	// FirstMadeMs is when the write that it replays was made, or zero if that is not known.
+	FirstMadeMs int64 `json:"first_made_ms,omitzero"`
+	Expired     bool  `json:"expired,omitzero"`
 	// Settings is a pb.Tenant, with the fields that the kind tells of.
 	Settings jsontext.Value `json:"settings,omitzero"`
 }
@@ -137,6 +139,7 @@ func appendEvent(b []byte, c *pb.Change, arrival Arrival) []byte {
 	b = appendText(b, "token", c.Token)
 	b = appendText(b, "by", c.By)
 	b = appendText(b, "replay_of", c.ReplayOf)
+	b = appendTime(b, "first_made_ms", c.FirstMadeUnixMs)
 	if c.Expired {
 		b = append(appendName(b, "expired"), "true"...)
 	}
@@ -200,6 +203,9 @@ func Parse(tenant string, line []byte) (*Event, Record, error) {
 	}
 	return nil, Record{Key: string(key), Deleted: string(rest) == deletedEnding, Line: line}, nil
 }
+
+// MayHaveReplay is false of lines in which no event has a ReplayOf. It parses none.
+func MayHaveReplay(lines []byte) bool { return bytes.Contains(lines, []byte(`"replay_of"`)) }
 
 // TenantOf returns the name that a line begins with. Names need no escapes.
 func TenantOf(line []byte) []byte {

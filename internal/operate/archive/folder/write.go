@@ -47,6 +47,9 @@ type Summary struct {
 	// SettingsChanges counts the generation's events so far that may have changed a tenant's settings. A later write
 	// shows whether a lost file had writes of its tenant, but only this shows whether it had such an event.
 	SettingsChanges int64 `json:"settings_changes"`
+	// Replays spares a restore the files that have no replay after its time. It is nil in a generation that
+	// release 0.4.0 began.
+	Replays *Replays `json:"replays,omitempty"`
 	// Busiest is the most bytes of lines that one tenant has in the file.
 	Busiest int64 `json:"busiest_bytes"`
 	// CopyDue says that the generation has a flaw, which only a new one mends.
@@ -54,6 +57,13 @@ type Summary struct {
 	// Abandoned has the last number of each chain that was given up for a hole, in order to read its writes again. The
 	// logs may no longer have had them all, so such a chain is kept for as long as its generation.
 	Abandoned []uint64 `json:"abandoned,omitempty"`
+}
+
+// Replays tells of a generation's replays of stranded writes so far.
+type Replays struct {
+	Count int64 `json:"count"`
+	// Latest is a time that none of them is later than.
+	Latest int64 `json:"latest_ms"`
 }
 
 // Frozen reports whether an abandoned chain may need a file, which must then be neither merged nor deleted.

@@ -27,8 +27,8 @@ type pageOfLines struct {
 	renewed []string
 	// undated counts those of them that stand for writes which the feed could not give.
 	writes, records, undated int64
-	// settingsChanges is as in a folder.Summary.
-	settingsChanges int64
+	// settingsChanges and replays are counted as in a folder.Summary.
+	settingsChanges, replays int64
 }
 
 type tenantsRun struct {
@@ -80,6 +80,9 @@ func byTenant(item *pb.Change) []*pb.Change {
 }
 
 func (p *pageOfLines) count(c *pb.Change) {
+	if c.ReplayOf != "" {
+		p.replays++
+	}
 	switch c.Kind {
 	case pb.ChangeWrite:
 		p.writes++
@@ -99,7 +102,7 @@ func (p *pageOfLines) count(c *pb.Change) {
 
 // batch is the pages that have come since the last file, and the summary that they lead to.
 type batch struct {
-	// summary shares its Damaged with earlier ones, so that map is replaced and never changed.
+	// summary shares its Damaged and Replays with earlier ones, so those are replaced and never changed.
 	summary folder.Summary
 	text    []byte
 	pieces  []piece
@@ -146,6 +149,9 @@ func (b *batch) advance(partition int, page *pageOfLines) {
 	b.noteDamaged(page, s.Parts[partition].Through)
 	s.Parts[partition] = folder.Part{Cursor: page.Next, Through: page.through}
 	s.SettingsChanges += page.settingsChanges
+	if s.Replays != nil && page.replays > 0 {
+		s.Replays = &folder.Replays{Count: s.Replays.Count + page.replays, Latest: max(s.Replays.Latest, page.latest)}
+	}
 	s.CopyDue = s.CopyDue || page.Undone // Tenants may be gone that no item has named.
 	if s.Started == 0 {
 		s.Started = page.latest

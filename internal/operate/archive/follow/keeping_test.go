@@ -7,13 +7,10 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"tidewell.dev/homeport/internal/operate/archive/folder"
 	"tidewell.dev/homeport/internal/operate/archive/past"
-	pb "tidewell.dev/homeport/proto/homeportv1"
-	"tidewell.dev/homeport/test/knownissue"
 )
 
 func TestWhatWasCaughtUpOnAfterAStopIsKept(t *testing.T) {
@@ -264,26 +261,6 @@ func TestDamagedLastFilesAreNotTakenForTheEnd(t *testing.T) {
 			if err := past.Verify(m.Context(), m.dir); (err != nil) != (i == 1) || warned != (i == 1) {
 				m.Errorf("with %d damaged files, the history warned (%v), and a verification says %v", i+1, warned, err)
 			}
-		}
-	})
-}
-
-// A rebuilt cluster has no ledger to ask.
-func TestATimeBeforeAReplayNamesTheWriteThatItLacks(t *testing.T) {
-	knownissue.Expect(t, 2321, "nothing names it")
-	synctest.Test(t, func(t *testing.T) {
-		m := newModel(t)
-		m.create("acme")
-		stop := m.follow()
-		at := time.Now()
-		time.Sleep(time.Second)
-		m.happen(&pb.Change{
-			Kind: pb.ChangeWrite, Tenant: "acme", Epoch: 1, Seq: 1, ReplayOf: "the-item",
-			Ops: []*pb.Op{{Key: "order", Value: []byte("1")}},
-		})
-		stop()
-		if got, err := m.restore(at); got["acme"].records["order"] == "" && !strings.Contains(fmt.Sprint(err), "the-item") {
-			t.Error("an order may have been acknowledged before the time, and nothing names it")
 		}
 	})
 }

@@ -53,6 +53,12 @@ type model struct {
 	// shards is what its status says. A page has at most pageItems from the log, unless that is zero.
 	shards    uint32
 	pageItems int
+	// cut is when the link was cut, or zero. The log from crossed on has yet to cross it, so the feed waits there.
+	cut     time.Time
+	crossed int
+	// ledger has the stranded writes and creations that are open. epochs is the highest that any tenant has had.
+	ledger []stranded
+	epochs uint64
 }
 
 type happening struct {
@@ -66,9 +72,10 @@ func (h happening) isDeletedBy(later happening) bool {
 }
 
 type state struct {
-	creation, seq uint64
-	records       map[string]string
-	quota         *uint64
+	creation, epoch, seq uint64
+	token                string
+	records              map[string]string
+	quota                *uint64
 	// indexes has the field of each, and moved says that its home is West.
 	indexes map[string]string
 	moved   bool
@@ -85,7 +92,8 @@ func applyTo(tenants map[string]*state, c *pb.Change) {
 	switch t := tenants[c.Tenant]; c.Kind {
 	case pb.ChangeReset:
 		tenants[c.Tenant] = &state{
-			creation: c.Tenants[0].Creation, records: map[string]string{}, indexes: map[string]string{},
+			creation: c.Tenants[0].Creation, epoch: c.Tenants[0].Epoch, token: c.Tenants[0].Token,
+			records: map[string]string{}, indexes: map[string]string{},
 		}
 	case pb.ChangeDeleted:
 		delete(tenants, c.Tenant)
@@ -100,7 +108,7 @@ func applyTo(tenants map[string]*state, c *pb.Change) {
 			t.indexes[x.Name] = x.Fields[0]
 		}
 	case pb.ChangeWrite:
-		t.seq = c.Seq
+		t.seq, t.token = c.Seq, c.Token
 		for _, op := range c.Ops {
 			t.records[op.Key] = string(op.Value)
 			if len(op.Value) == 0 {
@@ -120,8 +128,8 @@ func (m *model) happen(c *pb.Change) {
 
 func (s *state) describe(name string) *pb.Tenant {
 	t := &pb.Tenant{
-		Name: name, Home: pb.East, FirstHome: pb.East, Creation: s.creation, Epoch: s.creation, Seq: s.seq,
-		Records: uint64(len(s.records)), Token: fmt.Sprint(s.creation, "-", s.seq), OwnQuota: s.quota != nil, MaxBytes: s.quota,
+		Name: name, Home: pb.East, FirstHome: pb.East, Creation: s.creation, Epoch: s.epoch, Seq: s.seq,
+		Records: uint64(len(s.records)), Token: s.token, OwnQuota: s.quota != nil, MaxBytes: s.quota,
 	}
 	if s.moved {
 		t.Home = pb.West
@@ -132,19 +140,24 @@ func (s *state) describe(name string) *pb.Tenant {
 	return t
 }
 
-func (m *model) create(name string) {
-	made := &state{creation: uint64(len(m.log) + 1)}
+func (m *model) create(name string) { m.createAs(name, m.epochs+1) }
+
+func (m *model) createAs(name string, creation uint64) {
+	m.epochs++
+	made := &state{creation: creation, epoch: m.epochs, token: fmt.Sprint(m.epochs, "-0")}
 	m.happen(&pb.Change{Kind: pb.ChangeReset, Tenant: name, Tenants: []*pb.Tenant{made.describe(name)}})
 }
 
 func (m *model) delete(name string) { m.happen(&pb.Change{Kind: pb.ChangeDeleted, Tenant: name}) }
 
-func (m *model) write(name string, ops ...*pb.Op) {
+func (m *model) write(name string, ops ...*pb.Op) { m.happen(m.nextWrite(name, ops)) }
+
+func (m *model) nextWrite(name string, ops []*pb.Op) *pb.Change {
 	t := m.now[name]
-	m.happen(&pb.Change{
-		Kind: pb.ChangeWrite, Tenant: name, Epoch: t.creation, Seq: t.seq + 1, Token: fmt.Sprint(t.creation, "-", t.seq+1),
+	return &pb.Change{
+		Kind: pb.ChangeWrite, Tenant: name, Epoch: t.epoch, Seq: t.seq + 1, Token: fmt.Sprint(t.epoch, "-", t.seq+1),
 		By: "shop", Ops: ops,
-	})
+	}
 }
 
 func (m *model) put(name, key, value string) { m.write(name, &pb.Op{Key: key, Value: []byte(value)}) }
@@ -214,7 +227,15 @@ func (m *model) page(q *pb.ChangesRequest, cursor string) *pb.ChangesResponse {
 		due[name] = true
 	}
 	end := len(m.log)
-	for i, h := range m.log[place:] {
+	if !m.cut.IsZero() {
+		if cursor == "" || place < m.trimmed { // No copy is given in a cut.
+			page.Next, page.LagSeconds = cursor, 1e9
+			return page
+		}
+		end = m.crossed
+		page.LagSeconds += time.Since(m.cut).Seconds()
+	}
+	for i, h := range m.log[place:end] {
 		if m.pageItems > 0 && len(page.Items) == m.pageItems {
 			end, page.LagSeconds = place+i, time.Since(time.UnixMilli(h.at-1)).Seconds()
 			break
@@ -225,10 +246,11 @@ func (m *model) page(q *pb.ChangesRequest, cursor string) *pb.ChangesResponse {
 			if !(&event.Event{Kind: h.Kind}).ChangesOneSetting() {
 				due[h.Tenant] = true
 			}
-		case m.erases && h.Kind == pb.ChangeWrite && slices.ContainsFunc(m.log[place+i:], h.isDeletedBy):
+		case m.erases && h.Kind == pb.ChangeWrite && slices.ContainsFunc(m.log[place+i:end], h.isDeletedBy):
 			m.erased = append(m.erased, h)
 			page.Items = append(page.Items, &pb.Change{
 				Kind: pb.ChangeErased, Tenant: h.Tenant, Epoch: h.Epoch, Seq: h.Seq, UnixMs: h.UnixMs,
+				ReplayOf: h.ReplayOf, FirstMadeUnixMs: h.FirstMadeUnixMs,
 			})
 		default:
 			page.Items = append(page.Items, h.Change)
@@ -290,14 +312,19 @@ func (m *model) follow() (stop func()) {
 
 // restore returns the records and the own lines that a restore to a time would take.
 func (m *model) restore(at time.Time, names ...string) (map[string]*state, error) {
+	tenants, _, err := m.restoreMoment(at, names...)
+	return tenants, err
+}
+
+func (m *model) restoreMoment(at time.Time, names ...string) (map[string]*state, *past.Moment, error) {
 	a, err := past.Open(m.dir)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	var file bytes.Buffer
 	moment, err := a.Backup(m.Context(), &file, at, names, func(int) {})
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	if b, err := archive.Check(bytes.NewReader(file.Bytes())); err != nil || len(b.Unusable) > 0 {
 		m.Fatalf("the backup is %+v: %v", b, err)
@@ -316,7 +343,7 @@ func (m *model) restore(at time.Time, names ...string) (map[string]*state, error
 			tenants[name].records[record.Key] = string(document)
 		}
 	}
-	return tenants, errors.Join(moment.LeftOut...)
+	return tenants, moment, errors.Join(moment.LeftOut...)
 }
 
 func (m *model) parseOwnLine(line []byte, seq uint64) *state {

@@ -11,6 +11,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"tidewell.dev/homeport/internal/operate/archive"
 	"tidewell.dev/homeport/internal/operate/archive/folder"
 	"tidewell.dev/homeport/internal/operate/archive/past"
 	pb "tidewell.dev/homeport/proto/homeportv1"
@@ -24,7 +25,8 @@ var (
 // excuse is a stretch of time that the manual lets the archive refuse.
 type excuse struct{ from, to time.Time }
 
-// day is one seed's run: tenants change in every way, while the archive is stopped, outrun and damaged.
+// day is one seed's run: tenants change in every way, through cuts, takeovers and replays, while the archive is
+// stopped, outrun and damaged.
 type day struct {
 	*model
 	stop    func()
@@ -60,25 +62,54 @@ func TestEveryTimeIsRestoredWholeOrRefusedForCause(t *testing.T) {
 	}
 }
 
-// change adds changes of indexes and homes to the model's work.
+// change adds changes of indexes, moves and replays to the model's work.
 func (d *day) change(lasting time.Duration) {
 	for end := time.Now().Add(lasting); time.Now().Before(end); {
 		d.work(500*time.Millisecond, shops...)
-		t := &pb.Tenant{Name: shops[d.random.IntN(len(shops))], Home: pb.East + pb.Region(d.random.IntN(2))}
+		name := shops[d.random.IntN(len(shops))]
 		x := &pb.Index{Name: fmt.Sprint("x", d.random.IntN(3))}
 		if d.random.IntN(2) == 0 {
 			x.Fields = []string{fmt.Sprint("/f", d.random.IntN(3))}
 		}
-		t.Indexes = []*pb.Index{x}
-		if kind := d.random.IntN(6); kind < 2 && d.now[t.Name] != nil {
-			kinds := []string{pb.ChangeIndex, pb.ChangeHomes}
-			d.happen(&pb.Change{Kind: kinds[kind], Tenant: t.Name, Tenants: []*pb.Tenant{t}})
+		switch kind := d.random.IntN(6); {
+		case d.now[name] == nil:
+		case kind == 0:
+			changed := &pb.Tenant{Name: name, Indexes: []*pb.Index{x}}
+			d.happen(&pb.Change{Kind: pb.ChangeIndex, Tenant: name, Tenants: []*pb.Tenant{changed}})
+		case kind == 1:
+			d.move(name, pb.East+pb.Region(d.random.IntN(2)))
+		}
+		for len(d.ledger) > 0 && d.random.IntN(3) > 0 {
+			d.replay()
+		}
+	}
+}
+
+// cutFor ends with a takeover, or else a heal. The archive may be stopped or damaged meanwhile.
+func (d *day) cutFor(lasting time.Duration, end func()) {
+	d.cutLink()
+	began := time.Now()
+	d.change(lasting)
+	switch d.random.IntN(4) {
+	case 0:
+		d.pause(false)
+	case 1:
+		d.spoilAFile()
+	}
+	end()
+	for i, e := range d.excuses { // The copy that ends one waits through a cut.
+		if e.to.After(began) {
+			d.excuses[i].to = e.to.Add(time.Since(began))
 		}
 	}
 }
 
 func (d *day) fault() {
-	switch d.random.IntN(6) {
+	switch d.random.IntN(8) {
+	case 4, 5:
+		d.cutFor(time.Duration(1+d.random.IntN(15))*time.Second, d.takeOver)
+	case 6:
+		d.cutFor(time.Duration(1+d.random.IntN(30))*time.Second, d.heal)
 	case 0:
 		d.pause(false)
 	case 1:
@@ -143,7 +174,7 @@ func (d *day) spoilAFile() {
 
 // judge demands each tenant as it was, unless its refusal has an excuse.
 func (d *day) judge(at time.Time) {
-	got, refusal := d.restore(at)
+	got, moment, refusal := d.restoreMoment(at)
 	if refusal != nil && !errors.Is(refusal, past.ErrNotKept) {
 		d.Fatalf("at %v: %v", at, refusal)
 	}
@@ -155,6 +186,27 @@ func (d *day) judge(at time.Time) {
 			d.Fatalf("at %v the archive has %s as\n%v, and not\n%v", at, name, got[name], want[name])
 		case !d.excused(at, name):
 			d.Fatalf("at %v the archive refuses %s without cause: %v", at, name, refusal)
+		}
+		if moment != nil {
+			d.judgeReplays(at, name, moment.LaterReplays[name])
+		}
+	}
+}
+
+// judgeReplays demands the names of just those writes that were made by a time and replayed after it. The archive may
+// lack a replay for the same causes as a time.
+func (d *day) judgeReplays(at time.Time, name string, named []archive.Replay) {
+	for _, h := range d.log {
+		if h.Tenant != name || h.ReplayOf == "" {
+			continue
+		}
+		lacked := h.FirstMadeUnixMs <= at.UnixMilli() && at.UnixMilli() < h.at
+		isNamed := slices.ContainsFunc(named, func(r archive.Replay) bool { return r.Item == h.ReplayOf })
+		switch {
+		case isNamed && !lacked:
+			d.Fatalf("at %v the archive names %v without cause", at, h.Change)
+		case lacked && !isNamed && !d.lacks(time.UnixMilli(h.at)):
+			d.Fatalf("at %v the archive does not name %v", at, h.Change)
 		}
 	}
 }
@@ -172,10 +224,14 @@ func (d *day) judgeHistory() {
 }
 
 func (d *day) excused(at time.Time, name string) bool {
-	covers := func(e excuse) bool { return !at.Before(e.from) && !at.After(e.to) }
 	erases := func(write happening) bool {
 		deletedBefore := func(h happening) bool { return write.isDeletedBy(h) && write.at <= h.at && h.at < at.UnixMilli() }
 		return write.Tenant == name && write.at <= at.UnixMilli() && !slices.ContainsFunc(d.log, deletedBefore)
 	}
-	return time.Since(at) > d.keep*6/7 || slices.ContainsFunc(d.excuses, covers) || slices.ContainsFunc(d.erased, erases)
+	return time.Since(at) > d.keep*6/7 || d.lacks(at) || slices.ContainsFunc(d.erased, erases)
+}
+
+// lacks reports whether a gap or a spoiled file excuses a time.
+func (d *day) lacks(at time.Time) bool {
+	return slices.ContainsFunc(d.excuses, func(e excuse) bool { return !at.Before(e.from) && !at.After(e.to) })
 }

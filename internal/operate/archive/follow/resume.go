@@ -140,5 +140,5 @@ func (f *Follower) newGeneration(ctx context.Context, id uint64) (*recorder, err
 	shards := int(status.ShardCount)
 	parts := max(fewestPartitions, min(shards/shardsAPartition, mostPartitions))
 	parts = max(parts, 2*shards/limits.FeedShards+1) // A cursor has room for only so many.
-	return f.newRecorder(id, 0, nil, folder.Summary{Parts: make([]folder.Part, parts)}), nil
+	return f.newRecorder(id, 0, nil, folder.Summary{Parts: make([]folder.Part, parts), Replays: &folder.Replays{}}), nil
 }

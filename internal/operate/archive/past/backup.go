@@ -17,6 +17,7 @@ import (
 	"tidewell.dev/homeport/internal/operate/archive"
 	"tidewell.dev/homeport/internal/operate/archive/event"
 	"tidewell.dev/homeport/internal/operate/archive/folder"
+	"tidewell.dev/homeport/internal/operate/snapshot"
 )
 
 // Moment tells of a backup that was made from an archive.
@@ -25,6 +26,8 @@ type Moment struct {
 	Seqs map[string]uint64
 	// LeftOut says which tenants it lacks, and why.
 	LeftOut []error
+	// LaterReplays is for the archive.Backup.
+	LaterReplays map[string][]archive.Replay
 }
 
 // ErrNoTenant means that a tenant which was asked for did not exist at the time.
@@ -42,7 +45,7 @@ type backup struct {
 
 	mu       sync.Mutex
 	composer *archive.Composer
-	seqs     map[string]uint64
+	points   map[string]snapshot.Point
 	// leftOut is by its text, since many tenants may meet one hole.
 	leftOut map[string]error
 }
@@ -58,7 +61,9 @@ type source struct {
 
 // Backup writes the named tenants as they were at a time, or all that existed then. It calls progress after each.
 func (a *Archive) Backup(ctx context.Context, to io.Writer, at time.Time, names []string, progress func(int)) (*Moment, error) {
-	b := &backup{at: at.UnixMilli(), progress: progress, seqs: map[string]uint64{}, leftOut: map[string]error{}}
+	b := &backup{
+		at: at.UnixMilli(), progress: progress, points: map[string]snapshot.Point{}, leftOut: map[string]error{},
+	}
 	generations, err := a.generationsAt(b.at)
 	for _, g := range generations {
 		defer g.close()
@@ -84,7 +89,13 @@ func (a *Archive) Backup(ctx context.Context, to io.Writer, at time.Time, names 
 		}
 		return b.addAll(ctx)
 	})
-	moment := &Moment{Seqs: b.seqs}
+	moment := &Moment{Seqs: map[string]uint64{}}
+	for name, point := range b.points {
+		moment.Seqs[name] = point.Seq
+	}
+	if err == nil {
+		moment.LaterReplays, err = a.laterReplays(ctx, b.at, b.points, names)
+	}
 	for _, text := range slices.Sorted(maps.Keys(b.leftOut)) {
 		moment.LeftOut = append(moment.LeftOut, b.leftOut[text])
 	}
@@ -278,8 +289,8 @@ func (r reading) workOut(name string, t *tenantAt) error {
 func (w *worker) compose(name string, t *tenantAt) error {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	w.seqs[name] = t.point.Seq
-	w.progress(len(w.seqs))
+	w.points[name] = t.point
+	w.progress(len(w.points))
 	if err := w.composer.Tenant(t.settings, t.point); err != nil {
 		return err
 	}
