@@ -3444,6 +3444,8 @@ type TenantDigest struct {
 	Records       uint64                 `protobuf:"varint,2,opt,name=records,proto3" json:"records,omitempty"`
 	RecordsDigest string                 `protobuf:"bytes,3,opt,name=records_digest,json=recordsDigest,proto3" json:"records_digest,omitempty"`
 	LedgerDigest  string                 `protobuf:"bytes,4,opt,name=ledger_digest,json=ledgerDigest,proto3" json:"ledger_digest,omitempty"`
+	// Its part of each other table that has any, such as its indexes' rows and its sequences. Release 0.4.0 gives none.
+	Tables        []*TableDigest `protobuf:"bytes,5,rep,name=tables,proto3" json:"tables,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3504,6 +3506,13 @@ func (x *TenantDigest) GetLedgerDigest() string {
 		return x.LedgerDigest
 	}
 	return ""
+}
+
+func (x *TenantDigest) GetTables() []*TableDigest {
+	if x != nil {
+		return x.Tables
+	}
+	return nil
 }
 
 type MoveRequest struct {
@@ -5445,12 +5454,13 @@ const file_homeportv1_admin_proto_rawDesc = "" +
 	"\vunconfirmed\x18( \x01(\bR\vunconfirmed\";\n" +
 	"\vTableDigest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x16\n" +
-	"\x06digest\x18\x02 \x01(\tR\x06digest\"\xa1\x01\n" +
+	"\x06digest\x18\x02 \x01(\tR\x06digest\"\xd3\x01\n" +
 	"\fTenantDigest\x12+\n" +
 	"\x06tenant\x18\x01 \x01(\v2\x13.homeport.v1.TenantR\x06tenant\x12\x18\n" +
 	"\arecords\x18\x02 \x01(\x04R\arecords\x12%\n" +
 	"\x0erecords_digest\x18\x03 \x01(\tR\rrecordsDigest\x12#\n" +
-	"\rledger_digest\x18\x04 \x01(\tR\fledgerDigest\"L\n" +
+	"\rledger_digest\x18\x04 \x01(\tR\fledgerDigest\x120\n" +
+	"\x06tables\x18\x05 \x03(\v2\x18.homeport.v1.TableDigestR\x06tables\"L\n" +
 	"\vMoveRequest\x12#\n" +
 	"\x02to\x18\x01 \x01(\x0e2\x13.homeport.v1.RegionR\x02to\x12\x18\n" +
 	"\atenants\x18\x02 \x03(\tR\atenants\"\xb8\x01\n" +
@@ -5704,21 +5714,22 @@ var file_homeportv1_admin_proto_depIdxs = []int32{
 	38, // 29: homeport.v1.DigestResponse.by_tenant:type_name -> homeport.v1.TenantDigest
 	37, // 30: homeport.v1.DigestResponse.tables:type_name -> homeport.v1.TableDigest
 	66, // 31: homeport.v1.TenantDigest.tenant:type_name -> homeport.v1.Tenant
-	65, // 32: homeport.v1.MoveRequest.to:type_name -> homeport.v1.Region
-	65, // 33: homeport.v1.FailoverRequest.from:type_name -> homeport.v1.Region
-	65, // 34: homeport.v1.FailoverPlan.from:type_name -> homeport.v1.Region
-	65, // 35: homeport.v1.FailbackRequest.to:type_name -> homeport.v1.Region
-	50, // 36: homeport.v1.ListOperationsResponse.items:type_name -> homeport.v1.Operation
-	53, // 37: homeport.v1.ListNodesResponse.items:type_name -> homeport.v1.Node
-	65, // 38: homeport.v1.Credential.tenant_first_home:type_name -> homeport.v1.Region
-	55, // 39: homeport.v1.PutCredentialRequest.credential:type_name -> homeport.v1.Credential
-	55, // 40: homeport.v1.ListCredentialsResponse.items:type_name -> homeport.v1.Credential
-	63, // 41: homeport.v1.ListAuditResponse.items:type_name -> homeport.v1.AuditRecord
-	42, // [42:42] is the sub-list for method output_type
-	42, // [42:42] is the sub-list for method input_type
-	42, // [42:42] is the sub-list for extension type_name
-	42, // [42:42] is the sub-list for extension extendee
-	0,  // [0:42] is the sub-list for field type_name
+	37, // 32: homeport.v1.TenantDigest.tables:type_name -> homeport.v1.TableDigest
+	65, // 33: homeport.v1.MoveRequest.to:type_name -> homeport.v1.Region
+	65, // 34: homeport.v1.FailoverRequest.from:type_name -> homeport.v1.Region
+	65, // 35: homeport.v1.FailoverPlan.from:type_name -> homeport.v1.Region
+	65, // 36: homeport.v1.FailbackRequest.to:type_name -> homeport.v1.Region
+	50, // 37: homeport.v1.ListOperationsResponse.items:type_name -> homeport.v1.Operation
+	53, // 38: homeport.v1.ListNodesResponse.items:type_name -> homeport.v1.Node
+	65, // 39: homeport.v1.Credential.tenant_first_home:type_name -> homeport.v1.Region
+	55, // 40: homeport.v1.PutCredentialRequest.credential:type_name -> homeport.v1.Credential
+	55, // 41: homeport.v1.ListCredentialsResponse.items:type_name -> homeport.v1.Credential
+	63, // 42: homeport.v1.ListAuditResponse.items:type_name -> homeport.v1.AuditRecord
+	43, // [43:43] is the sub-list for method output_type
+	43, // [43:43] is the sub-list for method input_type
+	43, // [43:43] is the sub-list for extension type_name
+	43, // [43:43] is the sub-list for extension extendee
+	0,  // [0:43] is the sub-list for field type_name
 }
 
 func init() { file_homeportv1_admin_proto_init() }

@@ -15,8 +15,9 @@ func VerifyCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "verify",
 		Short: "Compare the regions tenant by tenant, and name what differs",
-		Long: `Has both regions scan their records, ownership and ledger. A tenant that is being written is compared
-at one and the same write, so traffic need not stop. The command fails if anything differs, as it
+		Long: `Has both regions scan their records, indexes, sequences, ownership and ledger. A tenant that is being written
+is compared at one and the same write, so traffic need not stop. Its sequences and the rows of its indexes are
+then left out, and the command counts such tenants. It fails if anything differs, as it
 will while the link is cut or a backlog drains. The replicas within each region are compared too, and one
 that differs is rebuilt. The command also fails if a replica is down, behind or damaged, and cannot be compared.
 A shard that is too busy to answer is tried again, for as long as it has a leader in both regions.`,
@@ -51,6 +52,10 @@ func showVerified(s *session.Session, report *verify.Report) {
 	}
 	for _, d := range report.Differences {
 		s.Say("  %s: %s", cmp.Or(d.Tenant, "(no tenant)"), d.What)
+	}
+	if report.Busy > 0 {
+		s.Say("The rows of indexes and the sequences were not compared for %s that had writes in flight.",
+			session.Count(report.Busy, "tenant"))
 	}
 	if len(report.Unread) > 0 {
 		s.Say("Replicas on %s were not compared, since they are down, behind or damaged.",

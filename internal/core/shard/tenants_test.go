@@ -2,6 +2,7 @@ package shard
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -39,6 +40,22 @@ func TestADigestHasEachTenantOnce(t *testing.T) {
 			t.Fatalf("after %q it has %v", last, each)
 		}
 		last = each.Tenant.Name
+	}
+}
+
+func TestATenantsDigestTellsOfItsIndexesAndSequences(t *testing.T) {
+	east := startLone(t, pb.East, loneMemoryBytes)
+	east.do(&shardpb.Command{Body: &shardpb.Command_Create{Create: &shardpb.Create{Tenant: "acme", Home: pb.East}}})
+	east.put("a", `{"n":1}`)
+	east.setIndex("by-n", &pb.IndexDefinition{Fields: []string{"/n"}})
+	east.finishIndexes()
+	east.do(commitOf(&pb.CommitRequest{Tenant: "acme", Ops: []*pb.Op{{Next: &pb.Next{Sequence: "no"}}}}))
+	response, _ := east.Read(&pb.Request{Body: &pb.Request_Digest{Digest: &pb.DigestRequest{Shard: new(uint32(0))}}})
+	tables := response.GetDigest().GetByTenant()[0].Tables
+	for _, name := range []string{"tenants", "indexes", "index_rows", "sequences"} {
+		if !slices.ContainsFunc(tables, func(d *pb.TableDigest) bool { return d.Table == name }) {
+			t.Errorf("it has no digest of %s, but %v", name, tables)
+		}
 	}
 }
 

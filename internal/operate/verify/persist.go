@@ -46,6 +46,7 @@ func (c *comparison) merge(part *Report) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.report.Tenants += part.Tenants
+	c.report.Busy += part.Busy
 	c.report.Records += part.Records
 	c.report.Apart = cmp.Or(part.Apart, c.report.Apart)
 	c.report.Differences = append(c.report.Differences, part.Differences...)

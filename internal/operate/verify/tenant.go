@@ -30,7 +30,7 @@ const (
 func (c *comparison) compareTenant(ctx context.Context, tenant string, p pair) (what string, err error) {
 	east, west := p.east.GetTenant(), p.west.GetTenant()
 	switch {
-	case proto.Equal(p.east, p.west):
+	case p.alike():
 		return "", nil
 	case c.apart():
 		return p.describe(), nil
@@ -69,7 +69,7 @@ func (c *comparison) lookAgain(ctx context.Context, tenant string, p pair) (stri
 	if err := cmp.Or(eastErr, westErr); err != nil {
 		return "", err
 	}
-	if what := cmp.Or(compareOwners(east, west), compareQuotas(east, west)); what != "" {
+	if what := cmp.Or(compareOwners(east, west), compareQuotas(east, west), compareIndexes(east, west)); what != "" {
 		return what, nil
 	}
 	if east != nil {
@@ -117,6 +117,15 @@ func compareQuotas(east, west *pb.Tenant) string {
 		return ""
 	}
 	return fmt.Sprintf("east has %s; west has %s", describe(east), describe(west))
+}
+
+// compareIndexes compares their names and definitions. A build may be further on in one region.
+func compareIndexes(east, west *pb.Tenant) string {
+	same := func(a, b *pb.Index) bool { return a.Name == b.Name && proto.Equal(a.Definition(), b.Definition()) }
+	if slices.EqualFunc(east.GetIndexes(), west.GetIndexes(), same) {
+		return ""
+	}
+	return "the definitions of its indexes differ"
 }
 
 func compareSeqs(east, west *pb.Tenant) string {

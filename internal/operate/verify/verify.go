@@ -11,12 +11,10 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
 	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
-	"google.golang.org/protobuf/proto"
 
 	"tidewell.dev/homeport/client"
 	"tidewell.dev/homeport/internal/operate/snapshot"
@@ -33,6 +31,8 @@ const (
 type Report struct {
 	Tenants uint64 `json:"tenants"`
 	Records uint64 `json:"records"`
+	// Busy counts the tenants that were being written. Their indexes' rows and their sequences were not compared.
+	Busy uint64 `json:"busy,omitempty"`
 	// Apart says why the regions cannot be expected to agree, if they cannot.
 	Apart       string       `json:"apart,omitempty"`
 	Differences []Difference `json:"differences"`
@@ -164,14 +164,17 @@ func (c *comparison) compareLeaders(ctx context.Context, shard uint32) error {
 	pairs, tables, err := c.digests(ctx, shard)
 	for look := 1; look < looks && err == nil && len(tables) > 0 && !c.apart(); look++ {
 		time.Sleep(lookEvery)
+		earlier := tables
 		pairs, tables, err = c.digests(ctx, shard)
+		tables = slices.DeleteFunc(tables, func(d tableDifference) bool { return !slices.Contains(earlier, d) })
 	}
 	if err != nil {
 		return err
 	}
-	if len(tables) > 0 {
-		what := fmt.Sprintf("these tables of shard %d differ: %s", shard, strings.Join(tables, ", "))
+	named := namesByTenant(tables)
+	if names := named[""]; names != "" {
 		c.mu.Lock()
+		what := fmt.Sprintf("these tables of shard %d differ: %s", shard, names)
 		c.report.Differences = append(c.report.Differences, Difference{What: what})
 		c.mu.Unlock()
 	}
@@ -180,9 +183,15 @@ func (c *comparison) compareLeaders(ctx context.Context, shard uint32) error {
 	for tenant, p := range pairs {
 		working.Go(func() error {
 			what, err := c.compareTenant(ctx, tenant, p)
+			if what == "" && named[tenant] != "" {
+				what = fmt.Sprintf("after write %d these tables differ: %s", p.east.Tenant.Seq, named[tenant])
+			}
 			c.mu.Lock()
 			defer c.mu.Unlock()
 			c.report.Tenants++
+			if !p.atOneWrite() {
+				c.report.Busy++
+			}
 			c.report.Records += max(p.east.GetRecords(), p.west.GetRecords())
 			if what != "" {
 				c.report.Differences = append(c.report.Differences, Difference{tenant, what})
@@ -194,8 +203,8 @@ func (c *comparison) compareLeaders(ctx context.Context, shard uint32) error {
 }
 
 // digests has both regions scan a shard at the same time, so that few writes fall between the scans.
-// It also names the tables that differ, unless some tenant does, which would explain them.
-func (c *comparison) digests(ctx context.Context, shard uint32) (_ map[string]pair, tables []string, _ error) {
+// It also returns the tables whose differences no write in flight explains.
+func (c *comparison) digests(ctx context.Context, shard uint32) (map[string]pair, []tableDifference, error) {
 	var east, west *pb.DigestResponse
 	var scanning errgroup.Group
 	scanning.Go(func() (err error) {
@@ -216,18 +225,7 @@ func (c *comparison) digests(ctx context.Context, shard uint32) (_ map[string]pa
 	for _, d := range west.ByTenant {
 		pairs[d.Tenant.Name] = pair{pairs[d.Tenant.Name].east, d}
 	}
-	for _, p := range pairs {
-		if !proto.Equal(p.east, p.west) {
-			return pairs, nil, nil
-		}
-	}
-	for _, ours := range east.Tables {
-		differs := func(theirs *pb.TableDigest) bool { return theirs.Table == ours.Table && theirs.Digest != ours.Digest }
-		if slices.ContainsFunc(west.Tables, differs) {
-			tables = append(tables, ours.Table)
-		}
-	}
-	return pairs, tables, nil
+	return pairs, differingTables(pairs, east, west), nil
 }
 
 func (r region) digest(ctx context.Context, shard uint32) (*pb.DigestResponse, error) {

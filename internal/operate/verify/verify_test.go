@@ -3,6 +3,7 @@ package verify
 import (
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"net"
 	"strings"
@@ -26,7 +27,14 @@ type scripted struct {
 	maxBytes   *uint64
 	answeredBy pb.Region
 	// settings is the digest of that table.
-	settings          string
+	settings string
+	// rows is the digest of the tenant's index rows, which changes at each scan if they are being built.
+	rows     string
+	building bool
+	scans    atomic.Int64
+	indexes  []*pb.Index
+	// neighbour gives its digest a second tenant, whose creation is in flight.
+	neighbour         bool
 	differingReplicas []string
 	// Its directory has a replica that cannot be read, the first so many times that it is compared.
 	unreadFor int64
@@ -63,6 +71,7 @@ func (s *scripted) Submit(_ string, requests []*pb.Request, reply func(*pb.Respo
 				break
 			}
 			response.Body = &pb.Response_Digest{Digest: &pb.DigestResponse{ByTenant: []*pb.TenantDigest{{Tenant: tenant}}}}
+			s.describeTenants(response.GetDigest())
 			response.GetDigest().Tables = []*pb.TableDigest{{Table: "settings", Digest: s.settings}}
 			if request.GetDigest().Replicas {
 				response.GetDigest().DifferingReplicas = s.differingReplicas
@@ -71,6 +80,7 @@ func (s *scripted) Submit(_ string, requests []*pb.Request, reply func(*pb.Respo
 				response.GetDigest().UnreadReplicas = []string{"west-2"}
 			}
 		case *pb.Request_GetTenant:
+			tenant.Indexes = s.indexes
 			response.Body = &pb.Response_Tenant{Tenant: tenant}
 		case *pb.Request_Snapshot:
 			response.Body = &pb.Response_Snapshot{Snapshot: &pb.SnapshotResponse{Epoch: 1, Seq: 2}}
@@ -78,6 +88,21 @@ func (s *scripted) Submit(_ string, requests []*pb.Request, reply func(*pb.Respo
 			response.Body, response.AnsweredBy = &pb.Response_List{List: &pb.ListResponse{Epoch: 1, Seq: 2}}, s.answeredBy
 		}
 		reply(response)
+	}
+}
+
+func (s *scripted) describeTenants(digest *pb.DigestResponse) {
+	acme, rows := digest.ByTenant[0], s.rows
+	if s.building {
+		rows = fmt.Sprint(s.scans.Add(1))
+	}
+	acme.Tables = []*pb.TableDigest{{Table: "tenants", Digest: fmt.Sprint(s.seq)}}
+	if rows != "" {
+		acme.Tenant.IndexBytes = uint64(len(rows))
+		acme.Tables = append(acme.Tables, &pb.TableDigest{Table: "index_rows", Digest: rows})
+	}
+	if s.neighbour {
+		digest.ByTenant = append(digest.ByTenant, &pb.TenantDigest{Tenant: &pb.Tenant{Name: "neighbour", Epoch: 1}})
 	}
 }
 
@@ -108,6 +133,9 @@ func TestASecondLookClearsOnlyATenantThatIsAlike(t *testing.T) {
 		"east answers west's reads": {&scripted{seq: 1, answeredBy: pb.East}, "west passes its reads on"},
 		"only a table differs":      {&scripted{seq: 2, settings: "other"}, "tables of shard 0 differ: settings"},
 		"only a follower differs":   {&scripted{seq: 2, differingReplicas: []string{"west-1"}}, "on west-1 differs"},
+		"an index's rows differ":    {&scripted{seq: 2, rows: "other", neighbour: true}, "these tables differ: index_rows"},
+		"an index is being built":   {&scripted{seq: 2, building: true}, ""},
+		"a busy one has an index":   {&scripted{seq: 1, indexes: []*pb.Index{{Name: "x"}}}, "its indexes differ"},
 		"the quotas differ":         {&scripted{seq: 2, maxBytes: new(uint64(0))}, "east has no quota; west has a quota of 0 bytes"},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -117,6 +145,12 @@ func TestASecondLookClearsOnlyATenantThatIsAlike(t *testing.T) {
 				t.Errorf("the differences are %q, want %q", found, c.want)
 			}
 		})
+	}
+}
+
+func TestATenantThatIsBeingWrittenIsCounted(t *testing.T) {
+	if report := against(t, &scripted{seq: 1}); report.Busy != 1 || report.Verdict() != nil {
+		t.Errorf("the report is %+v, want one busy tenant and no difference", report)
 	}
 }
 

@@ -832,6 +832,7 @@ export interface components {
             /** Format: int64 */
             records: number;
             records_digest: string;
+            tables: components["schemas"]["TableDigest"][];
             tenant: components["schemas"]["Tenant"];
         };
         TenantToCreate: {

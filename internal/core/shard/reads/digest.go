@@ -40,12 +40,18 @@ func CombineDigests(shards []*pb.DigestResponse) *pb.DigestResponse {
 	return region
 }
 
+func describeTables(tables map[string]sum) (described []*pb.TableDigest) {
+	for _, name := range slices.Sorted(maps.Keys(tables)) {
+		described = append(described, &pb.TableDigest{Table: name, Digest: tables[name].String()})
+	}
+	return described
+}
+
 func setTables(digest *pb.DigestResponse, tables map[string]sum) {
 	var all sum
-	for _, name := range slices.Sorted(maps.Keys(tables)) {
-		part := &pb.TableDigest{Table: name, Digest: tables[name].String()}
-		digest.Tables = append(digest.Tables, part)
-		all.add([]byte(name), []byte(part.Digest))
+	digest.Tables = describeTables(tables)
+	for _, part := range digest.Tables {
+		all.add([]byte(part.Table), []byte(part.Digest))
 	}
 	digest.Digest = all.String()
 }
@@ -84,6 +90,7 @@ type tenantDigest struct {
 	row             *keyspace.Row
 	count           uint64
 	records, ledger sum
+	others          map[string]sum // by the table's name
 }
 
 type tenantDigests map[string]*tenantDigest
@@ -95,17 +102,22 @@ func (all tenantDigests) add(in schema.Table, key, value []byte) {
 	}
 	t := all[string(name)]
 	if t == nil {
-		t = &tenantDigest{row: cache.Absent}
+		t = &tenantDigest{row: cache.Absent, others: map[string]sum{}}
 		all[string(name)] = t
 	}
-	switch in {
-	case schema.Tenants:
+	if in == schema.Tenants {
 		t.row = keyspace.ParseRow(value)
+	}
+	switch in {
 	case schema.Records:
 		t.count++
 		t.records.add(key, value)
 	case schema.Ledger, schema.ItemParts:
 		t.ledger.add(key, value)
+	default:
+		total := t.others[in.String()]
+		total.add(key, value)
+		t.others[in.String()] = total
 	}
 }
 
@@ -117,6 +129,7 @@ func (all tenantDigests) describe(s *Replica) (described []*pb.TenantDigest) {
 			Records:       t.count,
 			RecordsDigest: t.records.String(),
 			LedgerDigest:  t.ledger.String(),
+			Tables:        describeTables(t.others),
 		})
 	}
 	return described

@@ -592,6 +592,7 @@ class TenantDigest(TypedDict):
     ledger_digest: str
     records: int
     records_digest: str
+    tables: list[TableDigest]
     tenant: Tenant
 
 
