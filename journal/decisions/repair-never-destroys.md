@@ -164,5 +164,5 @@ The race detector found a mistake of ours in the mirrors. Under it the in-memory
 - What a shard can still lose or wait for, when no replica can be repaired, is listed [in another](a-shard-that-cannot-be-repaired.md#what-is-left).
 - A replica that has lost part of its index finds a value there only by another replica's remains of it, and by reading all its segments. On a large shard its answer may come too late.
 - Except for a record, the search of the logs needs a value's remains, with sound bytes around its documents. It cannot help if no disk returns any.
-- A log is trimmed whether or not the checkpoint that replaces it has been damaged since, as long as nobody has noticed. Damage that nobody reads is found at a start, or within a day by compaction.
+- A checkpoint is [read back once](../bugs/2610-a-log-was-trimmed-over-a-damaged-checkpoint.md) before its log is trimmed. Later damage that nobody reads is found at a start, or within a day by compaction.
 - Two replicas that are held, with the third down, stay held until it returns if it has the only copy of what they need.

@@ -24,6 +24,9 @@ func (s *Space) Scrub() { s.saved.Scrub() }
 // not block.
 func (s *Space) Unchecked() bool { return s.saved.Unchecked() }
 
+// ReadBack checks what has been saved since it last did. If that is damaged, the space is Unchecked. It blocks.
+func (s *Space) ReadBack() { s.saved.ReadBack() }
+
 // Repair is the engine's. It changes no key, so the memtables need not know of it. It blocks.
 func (s *Space) Repair(damage []*engine.Damage, values [][]byte) error {
 	return s.saved.Repair(damage, values)

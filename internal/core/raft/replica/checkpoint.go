@@ -6,6 +6,7 @@ import (
 
 	"tidewell.dev/homeport/internal/codec"
 	"tidewell.dev/homeport/internal/core/raft/replica/replicapb"
+	"tidewell.dev/homeport/internal/core/storage"
 	"tidewell.dev/homeport/internal/vfs"
 )
 
@@ -198,11 +199,22 @@ func (h *Host) save(g *Group) {
 // awaitSaved calls done once the checkpoints that these replicas have begun are durable, or damage or a lack of room
 // has stopped them.
 func (h *Host) awaitSaved(groups []*Group, done func()) {
+	h.awaitSavedBy((*storage.Space).Save, groups, done)
+}
+
+// saveAndReadBack is for a checkpoint that is about to replace a part of the log, which could repair it until then.
+func saveAndReadBack(keys *storage.Space) error {
+	err := keys.Save()
+	keys.ReadBack()
+	return err
+}
+
+func (h *Host) awaitSavedBy(save func(*storage.Space) error, groups []*Group, done func()) {
 	unsealed := len(groups) + 1
 	sealed := func() {
 		unsealed--
 		if unsealed == 0 {
-			h.saveSealed(groups, done)
+			h.saveSealed(save, groups, done)
 		}
 	}
 	for _, g := range groups {
@@ -211,7 +223,7 @@ func (h *Host) awaitSaved(groups []*Group, done func()) {
 	sealed()
 }
 
-func (h *Host) saveSealed(groups []*Group, done func()) {
+func (h *Host) saveSealed(save func(*storage.Space) error, groups []*Group, done func()) {
 	errs, sealed := make([]error, len(groups)), make([]uint64, len(groups))
 	for i, g := range groups {
 		sealed[i] = g.checkpointer.sealed.applied.Index
@@ -219,7 +231,7 @@ func (h *Host) saveSealed(groups []*Group, done func()) {
 	}
 	h.offLoop(func() error {
 		for i, g := range groups {
-			errs[i] = g.keys.Save()
+			errs[i] = save(g.keys)
 		}
 		return nil
 	}, func(error) {

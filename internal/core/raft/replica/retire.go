@@ -51,7 +51,7 @@ func (h *Host) retireSegments() {
 		h.logs.Fresh = 0
 	}
 
-	h.awaitSaved(h.sorted, func() {
+	h.awaitSavedBy(saveAndReadBack, h.sorted, func() {
 		h.retiring = false
 		if slices.ContainsFunc(h.sorted, func(g *Group) bool { return g.checkpointer.needsOldEntries(through) }) {
 			return
@@ -66,6 +66,7 @@ func (h *Host) retireSegments() {
 				g.log.saveHeadWith(g.applied) // in any case, since the latest head may lie there too
 			}
 		}
+		h.logs.Held = h.logs.Held || h.holdsLog(h.sorted) // The next tick might come after the files are freed.
 		h.logs.Retire(through)
 		h.logs.Fresh = fresh // or the heads of many groups would call for the next cut, and an idle log would never rest
 		h.syncer.request()

@@ -57,6 +57,18 @@ func TestAReplacedNodeKeepsItsReplicaUntilItsLeaderHasBeenScrubbed(t *testing.T)
 // Only the logs have the value whole, and no node knows that yet.
 func TestALogIsKeptUntilTheStoreHasBeenScrubbed(t *testing.T) { keepsItsLogUntilScrubbed(t, nil) }
 
+// No node restarts, and nothing reads the value until the logs have turned over.
+func TestACheckpointIsReadBackBeforeItsLogIsReused(t *testing.T) {
+	c := stored(t, 1)
+	for _, n := range c.nodes {
+		c.spoilValue(n, folder.Store, 0, slices.Max(c.large(0)))
+	}
+	for _, n := range c.nodes {
+		c.turnOverLog(n)
+	}
+	c.mended()
+}
+
 // The disks have a tenth left, so they still take clients' writes.
 func TestALogIsKeptOnADiskThatIsNearlyFull(t *testing.T) {
 	keepsItsLogUntilScrubbed(t, &vfs.DiskUsage{TotalBytes: 10 << 30, AvailBytes: 1 << 30})

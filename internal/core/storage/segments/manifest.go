@@ -190,6 +190,7 @@ func (s *Space) load(names []string) (wrong []string) {
 		v.segments[number] = seg
 	}
 	s.unchecked.Store(s.lastSegment.Load())
+	s.readBackThrough.Store(s.lastSegment.Load())
 	s.current.Store(v)
 	switch {
 	case first == nil && second == nil:

@@ -2,6 +2,7 @@ package segments
 
 import (
 	"hash/crc32"
+	"maps"
 	"slices"
 )
 
@@ -26,6 +27,22 @@ func (s *Space) Scrub() { s.unchecked.CompareAndSwap(0, s.lastSegment.Load()) }
 func (s *Space) Unchecked() bool {
 	// Each of these is cleared only after the next has been set.
 	return s.store.newDamage.Load() || s.unchecked.Load() > 0 || len(s.damage.suspects(s.current.Load(), false)) > 0
+}
+
+// ReadBack checks the segments that have been written since it last did, or since the start. If one fails, the space
+// is Unchecked from then on. A sound segment needs no mirror, so those are not read.
+func (s *Space) ReadBack() {
+	v, rest := s.pin(), s.store.NewJob().Rest
+	defer v.Close()
+	for _, number := range slices.Sorted(maps.Keys(v.segments)) {
+		if number <= s.readBackThrough.Load() {
+			continue
+		}
+		if seg := v.segments[number]; !seg.matches(seg.file, rest) {
+			s.noteFailure(number)
+		}
+		s.readBackThrough.Store(number)
+	}
 }
 
 // noteFailure has a segment swept in which a read has failed, and the whole store scrubbed if that is news.

@@ -30,6 +30,8 @@ type Space struct {
 	lastSegment atomic.Uint64
 	// unchecked is the highest segment that was there at the start and has not been scrubbed since, or zero.
 	unchecked atomic.Uint64
+	// readBackThrough is the highest segment that ReadBack has checked, or that was there at the start.
+	readBackThrough atomic.Uint64
 	// purgedThrough is the highest segment that is to be emptied however full it is. See purge.go.
 	purgedThrough atomic.Uint64
 	damage        damageList
