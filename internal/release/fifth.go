@@ -65,3 +65,19 @@ const RestoresRaiseEpochs = fifth
 
 // CreationsKept keeps a tenant's creation among its changes of epoch, however many follow.
 const CreationsKept = fifth
+// GivenUpSources has a replica name the entries of the writes that it gave up, so that none is filed which is known
+// never to have been committed.
+const GivenUpSources = fifth
+
+// GapsAudited has each replica list its records after a salvage that has left gaps, so that the deletes among those
+// reach the ledger.
+const GapsAudited = fifth
+
+// SalvagedNumbersChecked has a replay check the numbers of a write that was made up from its command.
+const SalvagedNumbersChecked = fifth
+
+// DivergedKeys has a diverged replica name the idempotency keys of the writes that only its records tell of.
+const DivergedKeys = fifth
+
+// RelayedDecisions has a replica hand over the other region's quotas and discards among the entries that it gave up.
+const RelayedDecisions = fifth

@@ -200,9 +200,8 @@ Any change gives a seed another course, so we put each mend on the commit at whi
 - If the other region loses its disks between the surrender and the snapshot, or returns on older ones, the shard stops and keeps all that it has. The reassembled state is inexact, so it may not be served. The same word ends that wait.
 - The summary is synced beside its checkpoint, and not before it. A power loss between the two leaves the log's copy one checkpoint old until the replica next starts.
 - It stops if no index locates a dictionary that no entry has carried yet, whether or not a write needs that dictionary. With both manifests gone, a leader that does give way keeps its segments in a folder that nothing reads.
-- A write that is made up from its records lacks its deletes, its idempotency key and any put that was overwritten since, unless the leader's Raft log still has its command. Its item is marked `incomplete`, and the simulator's
-  checker makes no allowance for that. A command without an idempotency key is recognised only by a put that still stands, so such a write is not filed if it has none.
-  Nor are the other replicas' logs searched, or the batches of the other region's log. Those bytes are [preserved](#each-replica-preserves-its-raft-log), but do not reach the ledger.
+- A write whose entry is destroyed is filed from its command, if any replica's Raft log has that. Otherwise it is made up from its records, is marked `incomplete`, and lacks any put that was overwritten since.
+  Its deletes are [filed apart](../bugs/2611-a-destroyed-delete-was-not-filed.md).
 - No command reads a preserved log. It has what the node could read at that moment, so it lacks a command that the log had already written over. The shard applies nothing while it is written, which we have not timed at full size,
   and a node whose disk has no room for it stops until it is given some.
 - Requests are matched with the outbox to leave out those that had crossed the link. If the outbox has been trimmed past them all, they are filed too. A few writes may be filed both as writes and as requests.

@@ -118,11 +118,11 @@ It now looks at them all, and still demands one that may have been applied befor
 - After a restart that lists a possible loss, a deposed leader's uncommitted writes are filed too. If an ordinary election came between them and that restart, the group could know that they were never acknowledged. It does not keep track of that.
 - A write that is damaged in all three logs is lost, unless a checkpoint or the other region has it, or the three copies can be put together. A loss window is reported.
   Putting it together fails if the same bit is wrong in every copy, if all three checksums are hit, if the damage runs on into the next record, if no entry follows it, or if a log has more than eight damaged records or 1 MiB of them before it.
-- Later writes are in the ledger and not in force. Moves, changes of quota and discards among them are not filed. Those are operators' orders, and the loss window covers them.
+- Later writes are in the ledger and not in force. Acknowledged moves, quotas and discards come back from the other region. If both regions lose an entry, [a move does not](../bugs/2613-orders-after-an-entry-that-both-regions-lost.md).
 - A write may be filed although it is in force: if the outbox has been trimmed past it and the last write that survived is not among the same run of entries, or if an operator vouched for the region while the other had the write.
 - A damaged end of the log looks like a torn write. If that happens on every node that had the last entry, its intact writes are in the ledger and not in force, and the loss is listed as possible.
 - What one start cannot read at the end of the log is rescued only if a later start reads it before its segment is trimmed.
-- A replica that was away while an operator vouched for the others is erased when it returns. The writes that are still in its log are then filed, if the group lacks them. Those that its log had trimmed are not.
-  Nor are those of a term whose number the group has used again, or any if its disk has no room for both its store and the snapshot.
+- A replica that was away while an operator vouched for the others is erased when it returns. The writes that are still in its log are then filed, if the group lacks them. Since bug 13, so are those that its log had trimmed
+  (`TestTheOutboxOfAReplicaThatAVouchLeftOutReachesTheLedger`). A term counts only with its history, and a replica with no room for them keeps its keys (`TestAReplicaThatCannotSetItsWritesAsideKeepsItsKeys`).
   An acknowledged write can be among them only if the operator's word was false. Every such write is on two of the three disks, so if the two that were vouched for are current, one of them has it, and the third is not erased until
   both have caught up (`judgeLeftOut`). If the word was false, the write is lost unless it had crossed the link, and [the runbook](../../docs/runbooks/disk-lost.md) says to copy the returning node's folder first.

@@ -56,7 +56,7 @@ Later, on the same cores and three times each in turn, a put took 147 to 162 µs
   - *Rivals that each create the tenant* each begin at 1, as they must if the other never heard of it. The loser's replay is refused.
   - *An uncommitted write that outlives its successor's disks, with no takeover.* It may have been acknowledged by those very disks, so it must come into force with its number. A shift at each election would part the two, and leave a gap at each node's crash.
 - **A restore rests on a date.** If both its machine's calendar and the node's are wrong, it may go on near an earlier restore.
-- **A write that is salvaged from three damaged replicas** keeps its numbers, and its replay is not checked against rivals'.
+- **A write that is salvaged from three damaged replicas** keeps its numbers. Its replay is checked against rivals', [unless only its record is left](../bugs/2612-a-salvaged-write-gave-a-rivals-number.md).
 - **A later bump passes only eight forgotten epochs,** and a forgotten takeover from old records has 10,000 more. Dates use up the 53 bits, so a generation cannot be worth more. The forgotten numbers then lie far ahead, and are met only if a later shift and count add up to exactly one of them. The step is a golden part of a generation so that small counts of the two never coincide.
 - **After 32 moves before a tenant's first number,** in a shard that has had a takeover, that number is not 1. Later ones [have no such gap](../bugs/2315-three-small-wrong-answers.md).
 - **A power loss leaves a gap of 10¹³** in every tenant, since the first epoch bump is worth that. Counting it as an ordinary generation would give shorter numbers, but would pass only eight epochs in the one state that most clusters are in.

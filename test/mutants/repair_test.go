@@ -426,7 +426,7 @@ var repairMutants = []mutant{
 	},
 	{
 		"repair: hand a write over without the restart ID of its proposal",
-		[]edit{{"raft/replica/rescue.go", "HistoryTag: tag}", "HistoryTag: tag & 0}"}},
+		[]edit{{"raft/replica/rescue.go", "Write: x.Write, HistoryTag: x.HistoryTag}", "Write: x.Write}"}},
 		catcher{"test/stories/damage", "TestDamageToTheStartOfARaftLogFilesNoRefusedWrite"},
 	},
 	{

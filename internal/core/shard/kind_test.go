@@ -20,6 +20,7 @@ import (
 	"tidewell.dev/homeport/internal/core/shard/salvage"
 	"tidewell.dev/homeport/internal/core/shard/schema"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
+	"tidewell.dev/homeport/internal/release"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
@@ -89,7 +90,7 @@ func TestEveryCommandIsRescuedOrKnownNotToBe(t *testing.T) {
 	}
 	east, _ := peerShards(t)
 	unknown := []replica.Proposal{{Data: codec.Encode(&shardpb.Command{Id: 1})}}
-	if err := east.Extract(unknown, nil); !errors.Is(err, keyspace.ErrUnknownKind) {
+	if err := east.Extract(unknown, release.Newest, nil); !errors.Is(err, keyspace.ErrUnknownKind) {
 		t.Errorf("the rescue of an unknown command ended with %v", err)
 	}
 }

@@ -17,6 +17,7 @@ import (
 	"tidewell.dev/homeport/internal/core/storage"
 	"tidewell.dev/homeport/internal/machine"
 	"tidewell.dev/homeport/internal/machine/sim"
+	"tidewell.dev/homeport/internal/release"
 	"tidewell.dev/homeport/internal/vfs/memfs"
 )
 
@@ -470,9 +471,9 @@ func (l *list) Changed(s Status) {
 	}
 }
 
-func (l *list) Extract(proposals []Proposal, yield func(int, uint32, []byte)) error {
+func (l *list) Extract(proposals []Proposal, _ release.Level, yield func(Extracted)) error {
 	for i, p := range proposals {
-		yield(i, l.cluster.restartIDs[string(p.Data)], p.Data)
+		yield(Extracted{Proposal: i, HistoryTag: l.cluster.restartIDs[string(p.Data)], Write: p.Data})
 	}
 	return nil
 }

@@ -7,6 +7,7 @@ import (
 
 	"tidewell.dev/homeport/internal/codec"
 	"tidewell.dev/homeport/internal/core/raft/replica/replicapb"
+	"tidewell.dev/homeport/internal/core/raft/wal"
 )
 
 // A returning replica cannot tell whether the last entries of its log were committed. Its group sometimes can:
@@ -63,6 +64,21 @@ func sourcesOf(checkpoint *replicapb.Applied, entries []*raftpb.Entry) map[uint6
 		sources[e.GetIndex()] = &replicapb.Source{HistoryTag: lastHistoryTag(lineage), Term: e.GetTerm(), Index: e.GetIndex()}
 	}
 	return sources
+}
+
+// soleHistory returns the tag of the history in which a log gave up all its stretches, or zero if anything shows
+// another. The Restart of a rival history has committed the entries before it, whoever proposed them.
+func soleHistory(stretches []*replicapb.Kept, intact []*wal.Fragment) uint32 {
+	history := lastHistoryTag(stretches[0].Lineage)
+	ofAnother := func(k *replicapb.Kept) bool { return lastHistoryTag(k.Lineage) != history }
+	beginsAnother := func(e *raftpb.Entry) bool {
+		r := restartIn(e)
+		return r != nil && r.Lossy && historyTag(r.restartID()) != history
+	}
+	if slices.ContainsFunc(stretches, ofAnother) || slices.ContainsFunc(entriesOf(intact), beginsAnother) {
+		return 0
+	}
+	return history
 }
 
 // withSource returns a write as a file in unfiledFolder has it: bare, or in a GivenUp after a zero. No bare one begins

@@ -8,6 +8,7 @@ import (
 
 	"tidewell.dev/homeport/internal/core/raft/replica/replicapb"
 	"tidewell.dev/homeport/internal/core/raft/wal"
+	"tidewell.dev/homeport/internal/release"
 )
 
 // The entries beyond a gap that nobody can fill cannot be applied: a condition or a quota in any of them may have
@@ -22,8 +23,8 @@ import (
 type Rescuer interface {
 	// Extract yields the clients' writes in some proposals, in order, each in a form that needs no other entry. It
 	// blocks, and may run beside any other method. It must not need the state, which an erased replica may never have
-	// again. The tag is what Group.HistoryTag returned as the proposal was made, or zero if that is not known.
-	Extract(proposals []Proposal, yield func(proposal int, tag uint32, write []byte)) error
+	// again. The level is the data folder's.
+	Extract(proposals []Proposal, level release.Level, yield func(Extracted)) error
 	// Rescue runs on the leader's loop, and is given some of those, oldest first. It calls done once: with ok if the
 	// state now has each of them for good, and with hadFirst if the first had reached it by some other way than this
 	// log.
@@ -34,6 +35,16 @@ type Rescuer interface {
 type Proposal struct {
 	Order uint64
 	Data  []byte
+}
+
+// Extracted is one write of a Proposal.
+type Extracted struct {
+	Proposal int
+	// HistoryTag is what Group.HistoryTag returned as the proposal was made, or zero if that is not known.
+	HistoryTag uint32
+	Write      []byte
+	// Relayed says that another group made the write, and may have acknowledged it whatever became of the proposal.
+	Relayed bool
 }
 
 const (
@@ -125,6 +136,7 @@ func (lm *logMender) finishRescue() {
 func (lm *logMender) readGivenUp(state Rescuer, stretches []*replicapb.Kept) {
 	reader, read := lm.host.logs.Reader(), rescue{of: stretches, whole: true}
 	lm.rescue.busy = true
+	level := lm.host.Level()
 	lm.host.offLoop(func() (err error) {
 		var found []*wal.Fragment
 		for _, k := range keptFor(stretches, givenUp, overtaken) {
@@ -136,7 +148,11 @@ func (lm *logMender) readGivenUp(state Rescuer, stretches []*replicapb.Kept) {
 			more, whole := reader.Salvage(lm.id.inLog(), k, intact)
 			found, read.whole = append(found, more...), read.whole && whole
 		}
-		read.unsent, err = extractWrites(state, found)
+		var history uint32
+		if level >= release.GivenUpSources {
+			history = soleHistory(stretches, intact)
+		}
+		read.unsent, err = extractWrites(state, found, history, level)
 		return err
 	}, func(err error) {
 		lm.rescue = read
@@ -146,8 +162,11 @@ func (lm *logMender) readGivenUp(state Rescuer, stretches []*replicapb.Kept) {
 	})
 }
 
-// extractWrites returns the writes of each run of consecutive entries that has any. It blocks.
-func extractWrites(state Rescuer, fragments []*wal.Fragment) (unsent [][]*replicapb.GivenUp, err error) {
+// extractWrites returns the writes of each run of consecutive entries that has any. Those that were proposed in the
+// given history name their sources, so that the leader can tell if they were overruled. It blocks.
+func extractWrites(
+	state Rescuer, fragments []*wal.Fragment, history uint32, level release.Level,
+) (unsent [][]*replicapb.GivenUp, err error) {
 	slices.SortStableFunc(fragments, func(a, b *wal.Fragment) int { return cmp.Compare(a.First, b.First) })
 	type source struct {
 		fragment int
@@ -173,9 +192,13 @@ func extractWrites(state Rescuer, fragments []*wal.Fragment) (unsent [][]*replic
 		}
 	}
 	unsent = make([][]*replicapb.GivenUp, len(fragments))
-	err = state.Extract(proposals, func(proposal int, tag uint32, write []byte) {
-		from := sources[proposal]
-		unsent[from.fragment] = append(unsent[from.fragment], &replicapb.GivenUp{Entry: from.entry, Write: write, HistoryTag: tag})
+	err = state.Extract(proposals, level, func(x Extracted) {
+		from := sources[x.Proposal]
+		w := &replicapb.GivenUp{Entry: from.entry, Write: x.Write, HistoryTag: x.HistoryTag}
+		if history != 0 && x.HistoryTag == history && !x.Relayed {
+			w.Source = &replicapb.Source{HistoryTag: history, Term: from.entry.Term, Index: from.entry.Index}
+		}
+		unsent[from.fragment] = append(unsent[from.fragment], w)
 	})
 	return slices.DeleteFunc(unsent, func(writes []*replicapb.GivenUp) bool { return len(writes) == 0 }), err
 }

@@ -17,6 +17,7 @@ import (
 	"tidewell.dev/homeport/internal/core/raft/wal"
 	"tidewell.dev/homeport/internal/core/storage"
 	"tidewell.dev/homeport/internal/core/storage/engine"
+	"tidewell.dev/homeport/internal/release"
 )
 
 // Keys that are about to be destroyed may have the only copy of acknowledged writes:
@@ -78,6 +79,8 @@ type OldKeys struct {
 	Undated bool
 	// Diverged says that they may have other acknowledged writes than the group has at the same places.
 	Diverged bool
+	// Level is the data folder's.
+	Level release.Level
 }
 
 func (er *eraser) holdings() []byte {
@@ -136,6 +139,7 @@ func (er *eraser) setAsideOwed(holdings []byte, done func(ok bool)) {
 		unindexed, reassembled := "", l.state.GetReassembled()
 		old := OldKeys{Summary: l.state.GetSummary(), Unindexed: er.indexDamaged, SearchLabels: er.searchLabels}
 		old.Diverged = l.head.MayHaveLed
+		old.Level = h.Level()
 		er.keys.Rewind()
 		er.occupy(h.m.Go, func() (err error) {
 			if !owes {

@@ -7,6 +7,7 @@ import (
 	"tidewell.dev/homeport/internal/core/shard/keyspace"
 	"tidewell.dev/homeport/internal/core/shard/ownership"
 	"tidewell.dev/homeport/internal/core/shard/salvage"
+	"tidewell.dev/homeport/internal/release"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
@@ -50,6 +51,6 @@ func (s *Worker) Owed(
 }
 
 // Extract implements replica.Rescuer.
-func (s *Worker) Extract(proposals []replica.Proposal, yield func(proposal int, restartID uint32, write []byte)) error {
-	return salvage.FromProposals(EveryKind{}, s.Region, proposals, yield)
+func (s *Worker) Extract(proposals []replica.Proposal, level release.Level, yield func(replica.Extracted)) error {
+	return salvage.FromProposals(EveryKind{}, s.Region, proposals, level, yield)
 }

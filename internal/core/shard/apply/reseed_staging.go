@@ -44,7 +44,7 @@ func (rc *recovery) seed(c *Change, s *shardpb.Seed) Result {
 	case s.State == nil:
 	case a.LetDownBy(s.State.ShardState):
 		rc.banks.dropStaged(c)
-	case a.TrimmedPast(s.State.ShardState):
+	case c.owesSurvivor(s.State.ShardState):
 		rc.setAsideTrimmed(c, s)
 		fallthrough
 	case a.SalvagedBy(s.State.ShardState):

@@ -10,6 +10,7 @@ import (
 	"tidewell.dev/homeport/internal/core/shard/ownership"
 	"tidewell.dev/homeport/internal/core/shard/salvage"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
+	"tidewell.dev/homeport/internal/release"
 )
 
 // A shard that gives way may have trimmed entries that the survivor lacks. Its records are then the only copy of those writes, and a salvage
@@ -20,6 +21,16 @@ import (
 //
 // The leader proposes the snapshot's last piece only once its own file is durable. The other replicas write theirs as they apply that piece.
 // One that cannot goes on without, since it must apply the piece as the others do.
+//
+// Every replica does the same after a salvage that has left gaps. If a delete's entry and its command are both
+// destroyed, only a list of the records tells of it.
+
+// owesSurvivor reports whether the keys that a re-seed is about to replace may tell of writes that the survivor lacks.
+func (c *Change) owesSurvivor(survivor *ownership.ShardState) bool {
+	a := c.ShardState
+	leftGaps := c.Allows(release.GapsAudited) && a.SalvagedBy(survivor) && salvage.HasLeftGaps(a, survivor)
+	return leftGaps || a.TrimmedPast(survivor)
+}
 
 var errChanged = errors.New("the shard changed meanwhile")
 

@@ -1,6 +1,8 @@
 package ledger
 
 import (
+	"math"
+
 	"github.com/zeebo/xxh3"
 
 	"tidewell.dev/homeport/internal/codec"
@@ -8,6 +10,9 @@ import (
 	"tidewell.dev/homeport/internal/edit"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
+
+// NumberedUnknown stands in Asked.NumberedFrom or Asked.NumberedAt for what damage has destroyed.
+const NumberedUnknown = math.MaxUint64
 
 // TakeCommand gives an entry the operations of a commit of which only the command is left. What an add or a merge
 // left in a record is then not known, and an empty merge stands for it.

@@ -14,11 +14,11 @@ import (
 
 // A replica that has diverged, and may have led, sets aside all its writes (salvage/diverged.go). Its group has nearly
 // all of them, and to force one of those would undo whatever was written since. So the leader files a write only if it
-// sees that the group lacks it: the outbox reaches back to the write and does not have it, or one of its records is
-// older here. Where a later write or damage hides the answer, the listed loss and the replica's kept files stand for
-// it.
+// sees that the group lacks it: the outbox or the idempotency keys reach back to the write and do not have it, or one
+// of its records is older here. Where a later write or damage hides the answer, the listed loss and the replica's kept
+// files stand for it.
 //
-// Once the outbox is trimmed, nothing says which of two replicas has missed a write. So each item says that it may be
+// Once both are trimmed, nothing says which of two replicas has missed a write. So each item says that it may be
 // in force.
 
 // WithoutShared leaves out the items of a diverged replica, except for those whose writes the group is seen to lack.
@@ -91,6 +91,7 @@ func (r *Reading) seenToLack(item *shardpb.Item, logged *loggedWrites) bool {
 	if logged.made[ledger.RequestOf(w)] {
 		return false
 	}
+	hasKey, lacksKey := r.searchKeysFor(item)
 	shownHere := 0
 	for i, op := range w.Ops {
 		if !slices.Contains(shownOps, uint32(i)) {
@@ -103,6 +104,7 @@ func (r *Reading) seenToLack(item *shardpb.Item, logged *loggedWrites) bool {
 		case s.Err != nil:
 		case same:
 			shownHere++
+		case hasKey && !now.Origin.Valid(): // The group made the request, and has deleted the record since.
 		case !r.mayBeWrittenSince(item, op, now, logged):
 			return true
 		}
@@ -113,7 +115,28 @@ func (r *Reading) seenToLack(item *shardpb.Item, logged *loggedWrites) bool {
 	// The two outboxes may have one write at different offsets, so it takes the time to tell that none was trimmed.
 	trimmed := r.View.Outbox.Trimmed
 	reachesBack := trimmed == 0 || item.LogOffset > trimmed && logged.oldestMs <= w.UnixMs
-	return ledger.IsCreation(item) || logged.whole && reachesBack && !w.Incomplete
+	return ledger.IsCreation(item) || lacksKey || logged.whole && reachesBack && !w.Incomplete
+}
+
+// searchKeysFor reports whether the group is seen to have made an item's request, or seen not to. It is neither if the
+// write had no idempotency key, or if that may have expired.
+func (r *Reading) searchKeysFor(item *shardpb.Item) (has, lacks bool) {
+	w, request := item.Write, item.Write.PieceOf
+	if w.IdempotencyKey != "" {
+		h := keyspace.HashKey(w.Tenant, w.IdempotencyKey)
+		request = &shardpb.KeyedRequest{KeyHash: h[:], Fingerprint: w.Fingerprint}
+	}
+	if ledger.IsCreation(item) || len(request.GetKeyHash()) != len(keyspace.KeyHash{}) {
+		return false, false
+	}
+	earlier := r.Err
+	found := r.IdempotencyRecordUnder(keyspace.KeyHash(request.KeyHash))
+	if r.Err != nil {
+		r.Err = earlier // Damage must hold up no item.
+		return false, false
+	}
+	mayHaveExpired := item.LogOffset <= keyspace.EndOf(r.View.OldKeys, item.Origin)
+	return found != nil && found.Fingerprint == request.Fingerprint, found == nil && !mayHaveExpired
 }
 
 // mayBeWrittenSince reports whether the group, in either region, may have replaced or deleted a record after an item's

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"iter"
 	"maps"
+	"slices"
 	"strings"
 
 	"tidewell.dev/homeport/internal/codec"
@@ -150,8 +151,8 @@ func (r *Reading) completeFromCommands(writes map[uint64]*shardpb.Entry, lost Of
 		}
 		if answer := r.FindIdempotencyRecord(commit.Tenant, commit.GetIdempotencyKey()); answer != nil {
 			if answer.Fingerprint == command.Fingerprint && answer.Origin == r.shard.Region && lost.First <= answer.Offset && answer.Offset <= lost.Last {
-				if sent.Asked != nil { // It keeps its numbers.
-					sent.Asked.Results = []byte(answer.Results)
+				if sent.Asked != nil {
+					r.keepNumbers(sent.Asked, commit, answer)
 				}
 				certain[answer.Offset] = made(answer.Epoch, answer.Seq, false)
 			}
@@ -170,4 +171,20 @@ func (r *Reading) completeFromCommands(writes map[uint64]*shardpb.Entry, lost Of
 	}
 	maps.Copy(writes, likely)
 	maps.Copy(writes, certain)
+}
+
+// keepNumbers gives a write that is made up from its command the numbers that its client was told. A replay checks them
+// as it would the lost entry's, except that nothing tells their Raft index.
+func (r *Reading) keepNumbers(asked *shardpb.Asked, commit *pb.CommitRequest, answer *keyspace.IdempotencyRecord) {
+	asked.Results = []byte(answer.Results)
+	numbered := slices.ContainsFunc(commit.Ops, func(op *pb.Op) bool { return op.Next != nil })
+	if !numbered || !r.Allows(release.SalvagedNumbersChecked) {
+		return
+	}
+	s := r.Apart() // Damage to the tenant's row must not cost the write.
+	row := keyspace.ParseRow(s.Get(s.Named(schema.Tenants, commit.Tenant)))
+	asked.NumberedFrom, asked.NumberedAt = ledger.NumberedUnknown, ledger.NumberedUnknown
+	if row.Exists() {
+		asked.NumberedFrom = row.OriginalEpoch()
+	}
 }

@@ -85,6 +85,8 @@ func (s *Source) MayShareNumbers(item *shardpb.Item, t *keyspace.Row) bool {
 func MayHaveLostNumbers(item *shardpb.Item, losses []*shardpb.LossRecord) bool {
 	at := item.Write.Asked.GetNumberedAt()
 	return slices.ContainsFunc(losses, func(r *shardpb.LossRecord) bool {
-		return r.Loss.Region == item.Origin && r.UnsharedAfter < at && at < r.UnsharedBefore
+		mayBeUnshared := r.UnsharedAfter < at && at < r.UnsharedBefore ||
+			at == ledger.NumberedUnknown && r.UnsharedAfter+1 < r.UnsharedBefore
+		return r.Loss.Region == item.Origin && mayBeUnshared
 	})
 }

@@ -11,6 +11,7 @@ import (
 	"tidewell.dev/homeport/internal/core/shard/ownership"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 	"tidewell.dev/homeport/internal/core/storage/compression"
+	"tidewell.dev/homeport/internal/release"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
@@ -59,9 +60,9 @@ func ItemsOf(kinds Kinds, p replica.Proposal, here pb.Region) ([]*shardpb.Item, 
 // It decompresses the documents whose dictionary is among the proposals, and leaves the others to the leader. It must
 // not need this replica's store: one that was erased and is then placed elsewhere is never sent another.
 func FromProposals(
-	kinds Kinds, here pb.Region, proposals []replica.Proposal, yield func(proposal int, restartID uint32, write []byte),
+	kinds Kinds, here pb.Region, proposals []replica.Proposal, level release.Level, yield func(replica.Extracted),
 ) error {
-	x := extraction{kinds: kinds}
+	x := extraction{kinds: kinds, withDecisions: level >= release.RelayedDecisions}
 	// All dictionaries are gathered first, since the intact copy of one may come after its first use.
 	items := make([][]*shardpb.Item, len(proposals))
 	for i, p := range proposals {
@@ -75,7 +76,12 @@ func FromProposals(
 		x.Check(command.UnmarshalVTUnsafe(proposals[i].Data))
 		for _, item := range items[i] {
 			decompress(item)
-			yield(i, command.RestartId, codec.Encode(item))
+			yield(replica.Extracted{
+				Proposal:   i,
+				HistoryTag: command.RestartId,
+				Write:      codec.Encode(item),
+				Relayed:    item.Origin != here,
+			})
 		}
 	}
 	return x.Err
@@ -87,6 +93,8 @@ type extraction struct {
 	keyspace.Source
 	kinds  Kinds
 	stored map[keyspace.DictionaryName][]byte
+	// withDecisions has a batch give its quotas and discards too.
+	withDecisions bool
 }
 
 func (x *extraction) keep(tenant string, stored []byte) {
@@ -141,10 +149,15 @@ func (x *extraction) itemsOfBatch(b *shardpb.Batch) (items []*shardpb.Item) {
 		incarnation = cmp.Or(e.Incarnation, incarnation)
 		isItem, err := x.kinds.NameItem(&e)
 		x.Check(err)
-		if !isItem {
-			continue
+		p := ownership.Position{
+			Origin: b.Origin, Incarnation: incarnation, Offset: b.First + uint64(i), Term: ownership.Term(b.Term),
 		}
-		items = append(items, ledger.PlacedItem(ownership.Position{Origin: b.Origin, Incarnation: incarnation, Offset: b.First + uint64(i), Term: ownership.Term(b.Term)}, &e))
+		if isItem {
+			items = append(items, ledger.PlacedItem(p, &e))
+		}
+		if x.withDecisions {
+			items = append(items, x.decisionsIn(p, &e)...)
+		}
 	}
 	return items
 }

@@ -17,6 +17,18 @@ func logsAreEmpty(a *ownership.ShardState) bool { return a.Outbox.End == 0 && a.
 // HasGaps reports whether some of a stranding's writes did not reach the ledger whole.
 func HasGaps(s *ownership.Stranding) bool { return s.Lost || s.Incomplete }
 
+// HasLeftGaps reports whether a salvage has brought some of a shard's entries to the survivor's ledger only in part, or
+// not at all.
+func HasLeftGaps(own, survivor *ownership.ShardState) bool {
+	in := func(held, filed *ownership.Log) bool {
+		return slices.ContainsFunc(filed.Strandings, func(s *ownership.Stranding) bool {
+			known := held.StrandingOf(s.Incarnation, s.First)
+			return HasGaps(s) && held.Has(s.Incarnation, s.First) && (known == nil || !HasGaps(known))
+		})
+	}
+	return in(own.Outbox, survivor.Inbox) || in(own.Inbox, survivor.Outbox)
+}
+
 // AccountsFor reports whether a log has an entry in force, or has given it to the ledger whole.
 func AccountsFor(l *ownership.Log, incarnation, offset uint64) bool {
 	if s := l.StrandingOf(incarnation, offset); s != nil {

@@ -1,9 +1,12 @@
 package salvage
 
 import (
+	"bytes"
+
 	"tidewell.dev/homeport/internal/core/shard/ledger"
 	"tidewell.dev/homeport/internal/core/shard/ownership"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
+	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
 // SetAsideSettings is for an entry that the group lacks.
@@ -61,9 +64,58 @@ func (a *Audit) arrived(d *shardpb.Decision) bool {
 
 func (a *Audit) setAsideDiscard(item *shardpb.Item) {
 	if !Covers(a.group, a.own) {
-		discard := &shardpb.Resolution{Item: ledger.NameOf(item), State: ledger.Discarded, Actor: item.ResolvedBy}
-		a.SetAside(a.withLogs(&shardpb.Entry{
-			Kind: shardpb.Kind_KIND_RESOLUTION, Tenant: item.Write.Tenant, Resolutions: []*shardpb.Resolution{discard},
-		}))
+		a.SetAside(a.withLogs(discardOf(ledger.NameOf(item), item.ResolvedBy)))
+	}
+}
+
+// decisionsIn returns the quotas and the discards of an entry that the other region sent. Unlike a command, the entry
+// shows that they were made. A move is left out: nothing shows that this region took it, so it may have failed.
+func (x *extraction) decisionsIn(p ownership.Position, e *shardpb.Entry) (items []*shardpb.Item) {
+	itemOf := func(w *shardpb.Entry, replaced *shardpb.Decision) *shardpb.Item {
+		w.Term = uint64(p.Term)
+		return &shardpb.Item{
+			Write: w, Origin: p.Origin, LogIncarnation: p.Incarnation, LogOffset: p.Offset, Known: logsUpTo(p, replaced),
+		}
+	}
+	for _, s := range e.Settings {
+		if s.Kind == shardpb.Kind_KIND_QUOTA {
+			item := itemOf(&shardpb.Entry{UnixMs: e.UnixMs}, s.Was)
+			x.Check(x.kinds.SpellOut(item, s))
+			items = append(items, item)
+		}
+	}
+	for _, r := range e.Resolutions {
+		if r.State == ledger.Discarded {
+			items = append(items, itemOf(discardOf(r.Item, r.Actor), nil))
+		}
+	}
+	return items
+}
+
+// logsUpTo describes as much of the logs as an entry proves: its own incarnation, and the decision that it replaced.
+// That may be nil.
+func logsUpTo(p ownership.Position, replaced *shardpb.Decision) *ownership.ShardState {
+	known := ownership.NewShardState(p.Origin.Other())
+	extend := func(origin pb.Region, incarnation, offset uint64) {
+		if log := known.Log(origin); offset > log.End {
+			log.Spans = append(log.Spans, &ownership.Span{First: log.End + 1, Incarnation: incarnation})
+			log.End = offset
+		}
+	}
+	for _, d := range []*shardpb.Decision{replaced, replaced.GetAgain()} {
+		if d.GetOrigin().Valid() && (d.Origin != p.Origin || d.Offset < p.Offset) {
+			extend(d.Origin, d.Incarnation, d.Offset)
+		}
+	}
+	extend(p.Origin, p.Incarnation, p.Offset)
+	return known
+}
+
+func discardOf(name []byte, actor string) *shardpb.Entry {
+	tenant, _, _ := bytes.Cut(name, []byte{0})
+	return &shardpb.Entry{
+		Kind:        shardpb.Kind_KIND_RESOLUTION,
+		Tenant:      string(tenant),
+		Resolutions: []*shardpb.Resolution{{Item: name, State: ledger.Discarded, Actor: actor}},
 	}
 }

@@ -1,11 +1,15 @@
 package salvage
 
 import (
+	"cmp"
+
 	"tidewell.dev/homeport/internal/core/shard/keyspace"
 	"tidewell.dev/homeport/internal/core/shard/ledger"
 	"tidewell.dev/homeport/internal/core/shard/ownership"
 	"tidewell.dev/homeport/internal/core/shard/schema"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
+	"tidewell.dev/homeport/internal/release"
+	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
 // A replica that led after it had diverged (replica/divergence.go) may have acknowledged writes that the others
@@ -25,15 +29,33 @@ func (a *Audit) auditDiverged() {
 			a.setAsideDiverged(p, e)
 		}
 	}
+	requests := a.lastTrimmedRequests()
 	a.scanPastDamage(schema.Records, func(key, value []byte) {
 		r := keyspace.ParseRecord(value)
 		if p, doubted := a.doubtedPlace(r.Offset); doubted && r.Origin == p.Origin && r.Offset <= log.Trimmed {
 			item := a.itemOfRecord(p, key, r)
+			item.Write.PieceOf = cmp.Or(item.Write.PieceOf, requests.Of(r))
 			item.Diverged = a.diverged()
 			item.Diverged.ShownOps = []uint32{0}
 			a.setAsideWrite(item, nil)
 		}
 	})
+}
+
+// mostTrimmedRequests bounds the memory of lastTrimmedRequests.
+const mostTrimmedRequests = 1 << 18
+
+// lastTrimmedRequests returns the idempotency keys of the newest writes that the outbox has trimmed. The group's keys
+// outlast its outbox, and tell whether it made those writes too.
+func (a *Audit) lastTrimmedRequests() RequestsByPlace {
+	requests, trimmed := RequestsByPlace{}, a.own.Outbox.Trimmed
+	wanted := func(origin pb.Region, offset uint64) bool {
+		return origin == a.own.Region && offset <= trimmed && trimmed-offset < mostTrimmedRequests
+	}
+	if a.old.Level >= release.DivergedKeys {
+		a.scanPastDamage(schema.IdempotencyRecords, func(key, value []byte) { requests.Add(key, value, wanted) })
+	}
+	return requests
 }
 
 func (a *Audit) diverged() *shardpb.Diverged {
