@@ -15,6 +15,7 @@
 Only the last was built.
 
 **Cost.** Each byte that the store writes is read once more, except for mirrors and for segments that are deleted first.
+With six nodes and a generator on four cores, at 6,000 writes and 3,000 reads a second, a minute's profile of one node had 0.10 s of 33.5 s in `ReadBack`, beside 1.37 s in saving. The files were all in the kernel's cache.
 
 **What no design avoids.** Damage that reaches every copy after its last check is found only by the next. The read goes through the kernel's cache, as the scrub's does, so it does not see a bad sector beneath a page that is still cached.
 
