@@ -17,6 +17,9 @@ const (
 	overdueAfter = 100 * time.Millisecond
 	// leastCommitRate, in bytes a second, allows for entries that queue on a network which is merely full.
 	leastCommitRate = 4 << 20
+	// A network that commits this many is full and not faulty: it is a third of 12 Mbit/s, for three receivers. Lost
+	// packets leave far less.
+	narrowCommitRate = 512 << 10
 	// Lost packets delay only some commits. So one period with an overdue commit outweighs this many without.
 	overdueWeight = 8
 	// Between them some answers are prompt, whereas a queue delays all. So only this much counts after each prompt one.
@@ -43,6 +46,11 @@ type progress struct {
 	// These are the longest of this period. The first covers sending, and the second leaves out what the entries' size
 	// accounts for.
 	applying, committing time.Duration
+	// unexplained says that in this period a commit has waited for longer than a burst of entries can account for.
+	unexplained bool
+	// burst is how long the largest recent one would take on a narrow network, and burstLeft what is left of that.
+	// The slower follower and the other region are still being sent it after it has been committed.
+	burst, burstLeft time.Duration
 	// overdueFor rises with each period in which a commit is overdue, and falls slowly with each other.
 	overdueFor time.Duration
 	runLeft    time.Duration // of longestRun
@@ -54,6 +62,12 @@ type progress struct {
 func (p *progress) sample(o Owed) {
 	p.applying = max(p.applying, o.Applying, o.Sending)
 	p.committing = max(p.committing, o.Committing-time.Duration(o.Bytes)*time.Second/leastCommitRate)
+
+	p.burstLeft -= limits.RaftTick
+	if takes := time.Duration(o.Bytes) * time.Second / narrowCommitRate; takes >= p.burst || p.burstLeft <= 0 {
+		p.burst, p.burstLeft = takes, takes
+	}
+	p.unexplained = p.unexplained || o.Committing > p.burst
 }
 
 func (p *progress) answered(after time.Duration) {
@@ -65,8 +79,8 @@ func (p *progress) answered(after time.Duration) {
 // review takes in one period. It reports whether the node has stopped applying or sending, and whether it commits so
 // badly that it must stop leading.
 func (p *progress) review(elapsed time.Duration, own Waits, peers []Peer) (unapplied, uncommitted bool) {
-	applying, committing := p.applying, p.committing
-	p.applying, p.committing = 0, 0
+	applying, committing, unexplained := p.applying, p.committing, p.unexplained
+	p.applying, p.committing, p.unexplained = 0, 0, false
 
 	p.distrust.left -= elapsed
 	p.distrustedFor += elapsed
@@ -74,7 +88,7 @@ func (p *progress) review(elapsed time.Duration, own Waits, peers []Peer) (unapp
 		p.distrustedFor = 0
 	}
 	overdue := committing >= max(overdueAfter, worseFactor*commitTime(own, peers))
-	if overdue && p.runLeft > 0 {
+	if overdue && unexplained && p.runLeft > 0 {
 		p.runLeft -= elapsed
 		p.overdueFor = min(p.overdueFor+elapsed, sickAfter)
 	} else {

@@ -227,6 +227,34 @@ func TestALeaderIsNotBlamedForItsFollowersStalls(t *testing.T) {
 	}
 }
 
+// narrowCards has all that a node of East sends wait in one queue, which is emptied at so many bytes a second.
+func narrowCards(c *Cluster, rate int) {
+	usual, size := c.Delay, 0
+	emptyAt := map[machine.Peer]time.Duration{}
+	c.Sent = func(_ machine.Sender, _ machine.Peer, _ machine.Topic, body []byte) { size = len(body) }
+	c.Delay = func(from, to machine.Peer) time.Duration {
+		if from == to || from.Site != machine.East {
+			return usual(from, to)
+		}
+		emptyAt[from] = max(emptyAt[from], c.Now()) + time.Duration(size)*time.Second/time.Duration(rate)
+		return usual(from, to) + emptyAt[from] - c.Now()
+	}
+}
+
+func TestBurstsThatFillANarrowNetworkMakeNobodySick(t *testing.T) {
+	c := NewCluster(t, WithOneLog)
+	leader, _, _ := c.WithAFollower()
+	narrowCards(c, 20_000_000/8)
+	for burst := range 25 {
+		for i := range 10 {
+			write := Put("acme", fmt.Sprint(i), Noise(10*burst+i, 30<<10), "")
+			leader.Core.Submit("test", []*pb.Request{write}, func(*pb.Response) {})
+		}
+		c.Run(1300 * time.Millisecond)
+		Equal(c, "the sick nodes", named(c, alarm.NodeSick), "")
+	}
+}
+
 func TestANetworkThatLosesEveryNodesPacketsLetsLeadershipRest(t *testing.T) {
 	c := NewCluster(t, WithOneLog)
 	c.WithAFollower()
