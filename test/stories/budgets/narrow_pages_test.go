@@ -85,6 +85,30 @@ func TestLargePagesWaitForTheLinkOrAreRefusedAsOverloaded(t *testing.T) {
 	}
 }
 
+func TestASmallLatestReadDoesNotWaitBehindItsCallersLargeOnes(t *testing.T) {
+	latestGet := func(key string) *pb.Request {
+		get := Get("acme", key, "")
+		get.GetGet().Latest = true
+		return get
+	}
+	c := newNarrowPages(t, 3, 1<<20)
+	at := c.Nodes[West][0]
+	c.expectWhole(c.DoAt(at, latestList()))
+	c.Must(East, Put("acme", "small", "1", ""))
+	_, awaitPages := c.SendAll(at, latestList(), latestList(), latestList(), latestList())
+	c.Run(500 * time.Millisecond)
+	large, awaitLarge := c.SendAll(at, latestGet("0"))
+
+	began := c.Now()
+	Equal(c.Cluster, "the small record", string(c.DoAt(at, latestGet("small")).GetGet().GetValue()), "1")
+	if took := c.Now() - began; took > 500*time.Millisecond {
+		t.Errorf("that took %v", took)
+	}
+	awaitPages()
+	awaitLarge()
+	Equal(c.Cluster, "the large record", string(large[0].GetGet().GetValue()), Noise(0, recordBytes/2))
+}
+
 func TestALargePageThatIsLostIsAskedForAgain(t *testing.T) {
 	c := newNarrowPages(t, 3, 1<<20)
 	c.losesNext = true

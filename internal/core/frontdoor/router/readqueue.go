@@ -47,7 +47,8 @@ type flow struct {
 }
 
 // stall is a flow whose answers wait for the network. Once they are bulky, its further reads are held until they have all left.
-// To make those reads would only add to the answers that wait, at up to 4 MiB each.
+// To make those reads would only add to the answers that wait, at up to 4 MiB each. But a small answer to the other
+// region has a connection of its own, so a read of one record is held only once it has proved to be bulky.
 type stall struct {
 	bytes int
 	held  quota.Queue[reading]
@@ -102,15 +103,30 @@ func (q *readQueue) startReads() {
 func (q *readQueue) nextRun() (run []reading) {
 	for len(run) < readsPerWorker && !q.waiting.Empty() {
 		read, _ := q.waiting.Pop(q.waiting.Next())
-		if j, s := read.job, q.stalls[flow{read.job.asker, read.job.account}]; s != nil && s.bytes >= bulkyAnswer {
-			j.readingIn, j.reading = &s.held, s.held.Push(j.account, read)
-			q.held(j)
-		} else {
+		if !q.hold(read) {
 			run = append(run, read)
 		}
 	}
 	return run
 }
+
+// hold keeps a read back if its answer would only wait behind those of its flow, and reports whether it did.
+func (q *readQueue) hold(read reading) bool {
+	j := read.job
+	s := q.stalls[flow{j.asker, j.account}]
+	if s == nil || s.bytes < bulkyAnswer || j.mayOvertake() && read.size < bulkyAnswer {
+		return false
+	}
+	if read.found != nil {
+		read.found.response = nil
+	}
+	j.readingIn, j.reading = &s.held, s.held.Push(j.account, read)
+	q.held(j)
+	return true
+}
+
+// mayOvertake reports whether the job is the other region's read of one record.
+func (j *job) mayOvertake() bool { return j.source == remoteRegion && j.GetRequest().GetGet() != nil }
 
 // holdReads notes that an answer waits for the network, until the function that it returns is called.
 func (q *readQueue) holdReads(f flow, bytes int) (left func()) {
@@ -157,7 +173,8 @@ func (q *readQueue) runReads(run []reading, ended func()) {
 		q.lastWait = q.m.Now().Sub(handedOver)
 		for _, read := range run[:made] {
 			q.lastWait -= read.took
-			if q.usage.Charge(read.job.account, read.took); !read.job.answered() {
+			q.usage.Charge(read.job.account, read.took)
+			if j := read.job; !j.answered() && (!j.mayOvertake() || !q.hold(read)) {
 				read.done()
 			}
 		}
