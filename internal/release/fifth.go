@@ -81,3 +81,8 @@ const DivergedKeys = fifth
 
 // RelayedDecisions has a replica hand over the other region's quotas and discards among the entries that it gave up.
 const RelayedDecisions = fifth
+// CopiesAskFirst has a node at a new address ask the peers that it knew whether its name is taken, and wait for that.
+const CopiesAskFirst = fifth
+
+// RecoveryOutlivesElections has a shard record that it has had only elections, and no restart, since a recovery.
+const RecoveryOutlivesElections = fifth

@@ -8,7 +8,7 @@ succeeded and changed nothing, so the repeats were refused for the whole hour. N
 **Wrong guess.** That `recover` had given a needless word during the stall. The two words in the log were 30 ms apart, and it pauses 3 s between steps: they were the test's own.
 
 **Fix.** Each replica remembers that it saw the recovery's incarnation, and forgets that if the history changes or the shard waits again (`followRecovery`). Nothing new is stored, so this holds at every feature level.
-A replica that has restarted since such an election cannot tell, and leaves the keys refused while it leads.
+A replica that has restarted since such an election could not tell, and left the keys refused while it led. From level 5 the shard's state records which incarnation has come from the recovery's by elections alone.
 
 **Test.** `TestAStallAfterARecoveryDoesNotVoidTheWordForItsDisks`.
 

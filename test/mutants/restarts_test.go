@@ -24,7 +24,7 @@ var restartMutants = []mutant{
 	},
 	{
 		"restarts: take a word for a later restart as one for the recovery's disks",
-		[]edit{{"shard/mirror/words.go", " && left.Incarnation == a.Incarnation", ""}},
+		[]edit{{"shard/apply/takeover.go", "if !r.Whole && c.ShardState.Unbroken", "if c.ShardState.Unbroken"}},
 		catcher{"test/stories/retries", "TestAWordForALaterRestartLeavesEarlierKeysRefused"},
 	},
 	{

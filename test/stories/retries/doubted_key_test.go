@@ -166,7 +166,20 @@ func TestARepeatIsAnsweredAfterAShortBlackout(t *testing.T) {
 
 // After a stall the next leader begins an incarnation, though nothing has restarted. Bug 2130.
 func TestAStallAfterARecoveryDoesNotVoidTheWordForItsDisks(t *testing.T) {
-	c := NewCluster(t, func(config *core.Config) { config.Shards = 1 })
+	t.Run("before the upgrade", func(t *testing.T) { vouchAfterAStall(t, AtPreviousLevel, func(*Cluster) {}) })
+	t.Run("though each node has restarted since", func(t *testing.T) {
+		vouchAfterAStall(t, func(*core.Config) {}, func(c *Cluster) {
+			for _, n := range c.Nodes[East] {
+				c.RestartNode(East, n)
+				c.Converge()
+				c.Run(5 * time.Second)
+			}
+		})
+	})
+}
+
+func vouchAfterAStall(t *testing.T, configure func(*core.Config), meanwhile func(*Cluster)) {
+	c := NewCluster(t, configure, func(config *core.Config) { config.Shards = 1 })
 	c.Create("acme", East)
 	first := c.Must(East, HourlyJob()).GetCommit()
 	c.Converge()
@@ -192,6 +205,7 @@ func TestAStallAfterARecoveryDoesNotVoidTheWordForItsDisks(t *testing.T) {
 	c.Converge()
 	Equal(c, "that the stall began an incarnation", incarnation() != recoveredIn, true)
 
+	meanwhile(c)
 	c.VouchForBothRegions()
 	Equal(c, "the answer to a repeat", c.Must(East, HourlyJob()).GetCommit().Token, first.Token)
 }

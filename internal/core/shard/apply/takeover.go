@@ -8,6 +8,7 @@ import (
 	"tidewell.dev/homeport/internal/core/shard/cache"
 	"tidewell.dev/homeport/internal/core/shard/ownership"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
+	"tidewell.dev/homeport/internal/release"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
@@ -29,6 +30,9 @@ type recovery struct {
 
 // restart begins an incarnation, since the replicas may have forgotten entries whose offsets will now be used again.
 func (rc *recovery) restart(c *Change, r replica.Restart) {
+	if !r.Whole && c.ShardState.UnbrokenSinceRecovery() && c.Allows(release.RecoveryOutlivesElections) {
+		c.ShardState.ElectedSinceRecovery = r.Nonce
+	}
 	c.ShardState.Incarnation = r.Nonce
 	if a := c.ShardState; r.Whole {
 		intact := (!a.Waiting || a.Proved || a.PresumedIntact) && (!r.Lossy || r.Presumed)

@@ -158,15 +158,15 @@ func (s *stream) mustNoteDisksCurrent() bool {
 	return notRestarted && !left.DisksCurrent && s.holds(words.disksCurrent)
 }
 
-// followRecovery runs at every heartbeat. The recovery's own incarnation shows that the shard has not restarted. But an
-// election may begin another too, and then only a replica that has run throughout can tell.
+// followRecovery runs at every heartbeat. Below release.RecoveryOutlivesElections the shard's state does not tell an
+// election from a restart, and then only a replica that has run throughout can.
 func (k *lagProbes) followRecovery() {
 	if !k.shard.Status().Ready {
 		return
 	}
 	a := k.shard.ShardState()
-	switch left := a.Recovery.Log(a.Region); {
-	case left != nil && left.Incarnation == a.Incarnation:
+	switch {
+	case a.UnbrokenSinceRecovery():
 		k.words.recovery = recoverySeen{a.Recovery.Serial, k.shard.History()}
 	case a.Waiting:
 		k.words.recovery = recoverySeen{}

@@ -493,6 +493,8 @@ type ShardState struct {
 	// It has taken over on an operator's word that gave up whatever only the peer shard has, and that takeover is open.
 	GaveUpPeer bool      `protobuf:"varint,563,opt,name=gave_up_peer,json=gaveUpPeer,proto3" json:"gave_up_peer,omitempty"`
 	Recovery   *Recovery `protobuf:"bytes,564,opt,name=recovery,proto3" json:"recovery,omitempty"`
+	// The latest incarnation that has come from that recovery's by elections alone. From feature level 5.
+	ElectedSinceRecovery uint64 `protobuf:"fixed64,565,opt,name=elected_since_recovery,json=electedSinceRecovery,proto3" json:"elected_since_recovery,omitempty"`
 	// The survivor of the last takeover that is in force here, until it has claimed every tenant. See shard/apply/handover_claims.go.
 	Claimant homeportv1.Region `protobuf:"varint,620,opt,name=claimant,proto3,enum=homeport.v1.Region" json:"claimant,omitempty"`
 	// Where the outbox ended when the fork of this region's last takeover closed. It is zero below level 4. See safety.go.
@@ -797,6 +799,13 @@ func (x *ShardState) GetRecovery() *Recovery {
 	return nil
 }
 
+func (x *ShardState) GetElectedSinceRecovery() uint64 {
+	if x != nil {
+		return x.ElectedSinceRecovery
+	}
+	return 0
+}
+
 func (x *ShardState) GetClaimant() homeportv1.Region {
 	if x != nil {
 		return x.Claimant
@@ -1073,7 +1082,7 @@ const file_internal_core_shard_ownership_ownership_proto_rawDesc = "" +
 	"\x04lost\x18Z \x01(\bR\x04lost\x12\x1e\n" +
 	"\n" +
 	"incomplete\x18[ \x01(\bR\n" +
-	"incomplete\"\xfa\v\n" +
+	"incomplete\"\xb1\f\n" +
 	"\n" +
 	"ShardState\x12+\n" +
 	"\x06region\x18\x01 \x01(\x0e2\x13.homeport.v1.RegionR\x06region\x12\x12\n" +
@@ -1120,7 +1129,8 @@ const file_internal_core_shard_ownership_ownership_proto_rawDesc = "" +
 	"\tkept_over\x18\xb2\x04 \x01(\x06R\bkeptOver\x12!\n" +
 	"\fgave_up_peer\x18\xb3\x04 \x01(\bR\n" +
 	"gaveUpPeer\x129\n" +
-	"\brecovery\x18\xb4\x04 \x01(\v2\x1c.homeport.ownership.RecoveryR\brecovery\x120\n" +
+	"\brecovery\x18\xb4\x04 \x01(\v2\x1c.homeport.ownership.RecoveryR\brecovery\x125\n" +
+	"\x16elected_since_recovery\x18\xb5\x04 \x01(\x06R\x14electedSinceRecovery\x120\n" +
 	"\bclaimant\x18\xec\x04 \x01(\x0e2\x13.homeport.v1.RegionR\bclaimant\x12%\n" +
 	"\x0efork_closed_at\x18\xf0\v \x01(\x04R\fforkClosedAt\"\xa7\x01\n" +
 	"\bRecovery\x12\x16\n" +

@@ -162,6 +162,7 @@ func (m *ShardState) CloneVT() *ShardState {
 	r.KeptOver = m.KeptOver
 	r.GaveUpPeer = m.GaveUpPeer
 	r.Recovery = m.Recovery.CloneVT()
+	r.ElectedSinceRecovery = m.ElectedSinceRecovery
 	r.Claimant = m.Claimant
 	r.ForkClosedAt = m.ForkClosedAt
 	if len(m.unknownFields) > 0 {
@@ -558,6 +559,14 @@ func (m *ShardState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x26
 		i--
 		dAtA[i] = 0xe0
+	}
+	if m.ElectedSinceRecovery != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ElectedSinceRecovery))
+		i--
+		dAtA[i] = 0x23
+		i--
+		dAtA[i] = 0xa9
 	}
 	if m.Recovery != nil {
 		size, err := m.Recovery.MarshalToSizedBufferVT(dAtA[:i])
@@ -1310,6 +1319,9 @@ func (m *ShardState) SizeVT() (n int) {
 	if m.Recovery != nil {
 		l = m.Recovery.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.ElectedSinceRecovery != 0 {
+		n += 10
 	}
 	if m.Claimant != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Claimant))
@@ -2835,6 +2847,16 @@ func (m *ShardState) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 565:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ElectedSinceRecovery", wireType)
+			}
+			m.ElectedSinceRecovery = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ElectedSinceRecovery = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		case 620:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Claimant", wireType)
@@ -4755,6 +4777,16 @@ func (m *ShardState) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 565:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ElectedSinceRecovery", wireType)
+			}
+			m.ElectedSinceRecovery = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ElectedSinceRecovery = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		case 620:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Claimant", wireType)

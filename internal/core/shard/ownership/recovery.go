@@ -77,3 +77,9 @@ func (r *Recovery) MayHaveLostWritesAfter(p Position) bool {
 	left := r.Log(p.Origin)
 	return p.Offset <= left.GetEnd() && uint64(p.Term) <= left.GetTerm() // a re-seed uses offsets again, in a later term
 }
+
+// UnbrokenSinceRecovery reports whether the shard is known not to have restarted since its last recovery.
+func (a *ShardState) UnbrokenSinceRecovery() bool {
+	left := a.Recovery.Log(a.Region)
+	return left != nil && (a.Incarnation == left.Incarnation || a.Incarnation == a.ElectedSinceRecovery)
+}
