@@ -25,11 +25,13 @@ We had believed that starting a always ended the wait. It did so only before any
 without c. a could then never compare logs, since c was up and in another generation, and c waited for b and d. Now no
 generation begins among replicas that could elect nobody (`cannotElect` in `replica/absent.go`).
 
+For a while the wait had no marked test and was in no list, since its test had been rewritten to start the node. A fix needs c, which has left the group, to hand its last entries to b and d. That was not tried.
+
 **Rejected.** b could write that membership afresh, as `revive` does. Its log would then outrank a's, which has acknowledged
 writes that b lacks. If d died and a returned before the Restart, those would be given up without need.
 
 **Test.** `TestARemovedReplicaThatRestartsDoesNotStrandTheOthers`, `TestRecoverGoesOnWithoutTheLeaderAndARemovedVoter` and
-`TestAPresumedRemovalLosesNothingIfTheOthersReturn`. For what waits: `TestRecoverGoesOnThoughOnlyARemovedVoterHasItsRemoval`,
+`TestAPresumedRemovalLosesNothingIfTheOthersReturn`. For what waits: `TestAWordSparesTheLeaderThoughOnlyARemovedVoterHasItsRemoval`, which is marked, `TestRecoverGoesOnThoughOnlyARemovedVoterHasItsRemoval`,
 `TestAWordInVainDoesNotShutARemovedVoterOut` and `TestRecoverAsksForANodeOnceItsWordHasNotHelped`.
 
 **Found by** the simulator's fresh seeds, run by a model.

@@ -17,6 +17,6 @@ The group then compares logs as after any loss of two disks.
 
 **What remains.** If d or e is down, it may have the current log, so a and b stay out. No word ends that. The status lists it as `node_needed`, and `recover` names the node, and goes on once it has been started, on an empty disk if its own is gone.
 
-**Tests.** `TestADirectoryFormsOnDisksFromBeforeItsMove` and `TestFormerSeatsStayOutWhileASeatMayRememberTheMove`. `TestADirectoryFormsOnDisksFromBeforeItsMoveThoughASeatIsDead` has a seat down.
+**Tests.** `TestADirectoryFormsOnDisksFromBeforeItsMove` and `TestFormerSeatsStayOutWhileASeatMayRememberTheMove`. `TestADirectoryFormsOnDisksFromBeforeItsMoveThoughASeatIsDead` has a seat down, and starts it. `TestAWordSparesADeadSeatOfADirectoryOnDisksFromBeforeItsMove` does not, and is marked.
 
 **Found by** the simulator, with a random seed.

@@ -8,6 +8,7 @@ import (
 	"tidewell.dev/homeport/internal/core/raft/replica"
 	"tidewell.dev/homeport/internal/vfs/memfs"
 	pb "tidewell.dev/homeport/proto/homeportv1"
+	"tidewell.dev/homeport/test/knownissue"
 	. "tidewell.dev/homeport/test/stories"
 )
 
@@ -94,7 +95,14 @@ func TestFormerSeatsStayOutWhileASeatMayRememberTheMove(t *testing.T) {
 	demandADirectory(c)
 }
 
-// Bug 1195.
+func TestAWordSparesADeadSeatOfADirectoryOnDisksFromBeforeItsMove(t *testing.T) {
+	knownissue.Expect(t, 1195, "nobody leads East's directory")
+	c, _, _ := forgetAMoveWithASeatDown(t)
+	c.Run(30 * time.Second)
+	_, _ = c.RunRecover(0) // It may succeed by a takeover.
+	demandADirectory(c)
+}
+
 func TestADirectoryFormsOnDisksFromBeforeItsMoveThoughASeatIsDead(t *testing.T) {
 	c, down, _ := forgetAMoveWithASeatDown(t)
 	c.Run(30 * time.Second)

@@ -8,6 +8,7 @@ import (
 	"tidewell.dev/homeport/internal/machine"
 	"tidewell.dev/homeport/internal/vfs/memfs"
 	pb "tidewell.dev/homeport/proto/homeportv1"
+	"tidewell.dev/homeport/test/knownissue"
 	. "tidewell.dev/homeport/test/stories"
 )
 
@@ -68,7 +69,13 @@ func demandOneRecover(c ShardApart) {
 	c.Must(East, Get(c.TenantName, "kept", ""))
 }
 
-// Bug 1081. Two voters of four run, so no word helps.
+func TestAWordSparesTheLeaderThoughOnlyARemovedVoterHasItsRemoval(t *testing.T) {
+	knownissue.Expect(t, 1081, "not writable after two minutes.*node_needed")
+	c, _, _ := interruptARemoval(t, onAnOldDisk)
+	demandOneRecover(c)
+}
+
+// Two voters of four run, so no word helps.
 func TestRecoverGoesOnThoughOnlyARemovedVoterHasItsRemoval(t *testing.T) {
 	c, leader, _ := interruptARemoval(t, onAnOldDisk)
 	c.Run(10 * time.Second)
