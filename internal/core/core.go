@@ -158,7 +158,7 @@ func Start(m machine.Machine, c Config) (*Core, error) {
 		Rebuild: rebuild.FromProposals, Scavenge: rebuild.Scavenge, Splice: rebuild.Splice, Adjoins: rebuild.Adjoins,
 		Labelled: salvage.NeedsLabel, ContentBytes: shard.DocumentBytes,
 		Isolated: l.Isolated, HasWitness: c.Witness != "", ActsLarge: c.ActsLarge,
-		NoSuccessorIsHidden: l.NoSuccessorIsHidden, DirectoryInForce: d.InForce,
+		NoSuccessorIsHidden: l.NoSuccessorIsHidden, DirectoryInForce: d.InForce, HasMoved: d.HasMoved,
 		CanReseed: func(id replica.GroupID, summary []byte) bool {
 			if id == replica.DirectoryGroup {
 				return d.RemoteIsLed()

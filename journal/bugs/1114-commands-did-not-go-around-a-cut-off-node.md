@@ -18,6 +18,9 @@ The console at such a node [asks other nodes](../decisions/the-console-asks-othe
 
 **Refusing was tried too.** A node that hears no leader and under half of its region answered `unavailable`. A region that has really lost most machines then gave no status at any node, and `TestARegionIsServingUntilItLosesMostOfItsMachines` failed. 0.2.0 promises that every node gives the status, whatever state its region is in. To wait is the same, since dead nodes never answer. Nor can the node ask the witness or the other region, from which it is cut off too.
 
+**Asking the other region was weighed, and not built.** A node that reaches it could learn whether its own directory is still heard there. But that takes 2 s to show, and a region that has lost most machines must say `fenced` after one.
+A node that reaches nobody sees just what the last node of a dead cluster sees. So the only whole fix is the fourth state, which breaks what 0.2.0 documents.
+
 **Cost.** Clients learn of the cut when the node's lease ends, and an order in its first 1.5 s can still end unknown.
 
 **Test.** `TestANodeThatOnlyClientsReachSpeaksForNobodyElse` and `TestANewClientSendsNothingToANodeThatIsCutOffUnlessNoOtherAnswers`.

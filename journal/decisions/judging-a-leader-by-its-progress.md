@@ -51,8 +51,12 @@ the probe [stopped regions whose writes were all small](../bugs/2540-a-probe-sto
 
 **Peers seem ready for the first part of a stall,** since they can report it only afterwards. So a reported stall [takes back what was counted](../bugs/2541-a-leader-was-blamed-for-its-followers-stalls.md).
 
+**A burst is a queue with prompt answers on both sides,** so on cards of 20 Mbit/s it [passed for lost packets](../bugs/2590-bursts-on-a-narrow-network-made-leaders-sick.md). Its size now excuses it.
+
 ## What it does not do
 
+- Lost packets are found by chance. At a loss of a quarter, another node led after 3.1, 3.3, 4.9, 6.7, 9.8 and 11.8 s in six runs on a crowded machine. Where we traced it, the verdict took 2.5 to 5.6 s.
+  We left the thresholds alone, since each false verdict so far has come from one that was too eager.
 - A leader's network is tried again after a minute, and then every four, so a fault that stays costs its shards some seconds that often. Only a leader commits, so nothing else could show that it was mended.
 - If one follower is down, a leader that cannot commit stays. The other follower could not be elected without its vote, and its log is the longer.
 - It does not see a leader that large packets do not reach. [That has a remedy of its own](paths-that-lose-large-packets.md), which also lets a leader with one follower commit.

@@ -5,7 +5,7 @@ var (
 	whoIsNarrow  = healthStory("TestWhoIsNamedForLosingLargePackets")
 )
 
-// pathMutants are in what nodes do about a bad path between them, or disks that hang.
+// pathMutants are in what keeps a bad path, a disk that hangs or a copy of a node from stopping a shard.
 var pathMutants = []mutant{
 	oneEdit("paths: dial a stuck path with large packets again",
 		"../machine/process/route.go", "return smallPacketDialer", "return net.Dialer{}", smallPackets),
@@ -27,6 +27,17 @@ var pathMutants = []mutant{
 	oneEdit("paths: go round a cut before the upgrade is finished",
 		"frontdoor/router/thirds.go", "release.Detours", "release.Rolling",
 		catcher{"test/stories/requests", "TestNoCutIsGoneRoundUntilTheUpgradeIsFinished"}),
+	oneEdit("paths: take a burst for lost packets",
+		"health/progress.go", " && unexplained", " && (unexplained || true)",
+		healthStory("TestBurstsThatFillANarrowNetworkMakeNobodySick")),
+	oneEdit("copies: call no original", "raft/replica/peers/duplicate.go", "p.Runs() && !p.hasMoved", "false",
+		catcher{"test/stories/copies", "TestCopiesThatRestartInACutStayIgnored"}),
+	oneEdit("copies: let one that has just started pass for the original",
+		"raft/replica/peers/duplicate.go", "s.now() <= LongestHiccup", "s.now() < 0",
+		catcher{"test/stories/copies", "TestAnEmptyNodeIgnoresCopiesOfAddedNodes"}),
+	oneEdit("recovery: forget it at an election",
+		"shard/apply/takeover.go", "c.ShardState.ElectedSinceRecovery = r.Nonce", "",
+		catcher{"test/stories/retries", "TestAStallAfterARecoveryDoesNotVoidTheWordForItsDisks"}),
 	oneEdit("hung disks: take over for one",
 		"raft/replica/hung_disks.go", " || 2*len(working) > len(voters)", "",
 		healthStory("TestOneHungDiskOrAHangThatHasEndedCallsForNoTakeover")),

@@ -101,7 +101,7 @@ var successionMutants = []mutant{
 	},
 	{
 		"succession: let a duplicate stop asking whether its name is taken",
-		[]edit{{"raft/replica/peers/heartbeat.go", "p.askRefuserAgain(heartbeat)", ""}},
+		[]edit{{"raft/replica/peers/heartbeat.go", "p.askOriginal(heartbeat)", ""}},
 		catcher{"test/stories/copies", "TestCopiesThatHaveFoundEachOtherStayIgnoredInACut"},
 	},
 	{

@@ -10,7 +10,6 @@ import (
 	"tidewell.dev/homeport/internal/machine"
 	"tidewell.dev/homeport/internal/vfs/memfs"
 	pb "tidewell.dev/homeport/proto/homeportv1"
-	"tidewell.dev/homeport/test/knownissue"
 	. "tidewell.dev/homeport/test/stories"
 )
 
@@ -143,7 +142,6 @@ func TestCopiesThatHaveFoundEachOtherStayIgnoredInACut(t *testing.T) {
 }
 
 func TestCopiesThatRestartInACutStayIgnored(t *testing.T) {
-	knownissue.Expect(t, 978, "has ended is true|takes a write is false")
 	c, originals, copies := cutBesideCopiesOfAddedNodes(t)
 	for _, n := range copies {
 		c.RestartNode(East, n)
@@ -160,7 +158,6 @@ func TestAnEmptyNodeIgnoresCopiesThatRestartWithIt(t *testing.T) {
 
 // Its settings have the addresses of founders only.
 func TestAnEmptyNodeIgnoresCopiesOfAddedNodes(t *testing.T) {
-	knownissue.Expect(t, 978, "takes a write is false")
 	restartCopiesWithAnEmptyNode(onAddedNodes(t))
 }
 

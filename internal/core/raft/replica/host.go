@@ -48,6 +48,8 @@ type Config struct {
 	JobBytes        int
 	Resolve         func(node string) (machine.Peer, bool)
 	NewStateMachine func(*Group) StateMachine
+	// HasMoved, if set, reports whether the node's cluster map has another address for it.
+	HasMoved func() bool
 	// Handicap, if set, counts this node's troubles in reaching those that a group's leader needs. See package succession.
 	Handicap func(GroupID) uint32
 	// NeedsSteadyLead, if set, reports whether this is a bad moment for a handover that can wait.

@@ -8,6 +8,7 @@ import (
 	"tidewell.dev/homeport/internal/core/raft/replica/peers"
 	"tidewell.dev/homeport/internal/core/raft/replica/replicapb"
 	"tidewell.dev/homeport/internal/machine"
+	"tidewell.dev/homeport/internal/release"
 )
 
 // peer is what the node's groups know of another node. Whether that is up, and which process it is, is for package
@@ -45,11 +46,16 @@ func (h *Host) newPeerSet() *peers.Set {
 	return peers.NewSet(h.m, peers.Config{
 		Now:        func() ticks { return h.now },
 		Resolve:    func(node string) (machine.Peer, bool) { return h.config.Resolve(node) },
+		MayBeCopy:  h.mayBeCopy,
 		Watch:      h.watch,
 		Muted:      func() bool { return h.syncer.durable < h.mutedUntil },
 		SaveDisks:  h.saveDisks,
 		DisksSaved: h.watermark.noteRevision,
 	})
+}
+
+func (h *Host) mayBeCopy() bool {
+	return h.config.HasMoved != nil && h.Level() >= release.CopiesAskFirst && h.config.HasMoved()
 }
 
 func (h *Host) watch(met *peers.Peer) peers.Watcher {

@@ -38,6 +38,12 @@ func (s *Service) Resolve(node string) (machine.Peer, bool) {
 	return s.peer(address), address != ""
 }
 
+// HasMoved reports whether the cluster map has another address for this node.
+func (s *Service) HasMoved() bool {
+	address := findMember(s.near.clusterMap, s.name).GetPeer()
+	return address != "" && address != s.m.Self().Address
+}
+
 func (s *Service) isRecent(m movedMember) bool {
 	return m.address != "" && s.m.Now().Sub(m.heard) < s.patience()
 }

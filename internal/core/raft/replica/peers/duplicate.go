@@ -2,6 +2,7 @@ package peers
 
 import (
 	"cmp"
+	"slices"
 
 	"tidewell.dev/homeport/internal/codec"
 	"tidewell.dev/homeport/internal/core/raft/replica/replicapb"
@@ -10,13 +11,16 @@ import (
 
 // A later disk does not take the name of a node that still runs. Records of disks spread (disks.go), so one peer
 // that had merely lost touch with the node would give its name away for all. With two names gone, a group has to
-// restart. Two rules prevent that:
+// restart. These rules prevent that:
 //
 //  1. A peer that hears the node tells the duplicate, whose heartbeats pass that on to the rest.
 //  2. Another disk at another address has to call for a while before it is heard. By then it has been told, or the
 //     node has called too.
+//  3. A node on an empty disk cannot tell which address is another. So a process that may be a copy says that it is
+//     one, for that same while.
+//  4. Copies may find each other first. So one also calls each peer where that last ran, unless all of them have moved.
 //
-// Both only withhold a hearing, as the loss of a message would.
+// They only withhold a hearing, as the loss of a message would.
 
 // mayBeDuplicate reports whether a heartbeat is to be ignored by those rules.
 func (p *Peer) mayBeDuplicate(from machine.Sender, heartbeat *replicapb.NodeHeartbeat) bool {
@@ -30,6 +34,7 @@ func (p *Peer) mayBeDuplicate(from machine.Sender, heartbeat *replicapb.NodeHear
 	}
 	moved := record.address != "" && record.address != from.Address
 	if moved {
+		p.hasMoved = true
 		p.challengedAt = cmp.Or(p.challengedAt, s.now())
 	}
 	return heartbeat.Duplicate || moved && s.now()-p.challengedAt <= LongestHiccup
@@ -62,11 +67,23 @@ func (p *Peer) refuseDuplicate(from machine.Sender) {
 	}
 }
 
-// askRefuserAgain keeps a duplicate told, once it looks for the peer elsewhere. It may have found the peer's own copy.
-func (p *Peer) askRefuserAgain(heartbeat *replicapb.NodeHeartbeat) {
-	if !p.heard && p.refusedFrom != (machine.Peer{}) && p.refusedFrom != p.address {
-		p.set.m.Send(p.refusedFrom, machine.TopicHeartbeat, codec.Encode(heartbeat))
+// askOriginal has a duplicate told, though it looks for the peer elsewhere. It may have found the peer's own copy.
+func (p *Peer) askOriginal(heartbeat *replicapb.NodeHeartbeat) {
+	if p.heard {
+		return
 	}
+	s, original := p.set, p.refusedFrom
+	if original.Address == "" && s.config.MayBeCopy() && slices.ContainsFunc(s.list, (*Peer).hasStayed) {
+		original = machine.Peer{Site: s.m.Self().Site, Address: s.disks.latest[p.Name].address}
+	}
+	if original.Address != "" && original != p.address {
+		s.m.Send(original, machine.TopicHeartbeat, codec.Encode(heartbeat))
+	}
+}
+
+// hasStayed reports whether the peer runs, and has not been met at another address than it had.
+func (p *Peer) hasStayed() bool {
+	return p.Runs() && !p.hasMoved && p.address.Address == p.set.disks.latest[p.Name].address
 }
 
 func (s *Set) refusalOf(refused machine.Sender) *replicapb.NodeHeartbeat {
@@ -76,5 +93,8 @@ func (s *Set) refusalOf(refused machine.Sender) *replicapb.NodeHeartbeat {
 }
 
 func (s *Set) isDuplicate() bool {
+	if s.now() <= LongestHiccup && s.config.MayBeCopy() {
+		return true
+	}
 	return s.disks.nameTakenAt != 0 && s.now()-s.disks.nameTakenAt < Second
 }

@@ -30,7 +30,7 @@ func (p *Peer) heartbeatTo(address machine.Peer) {
 	}
 	p.watcher.Describe(heartbeat)
 	s.m.Send(address, machine.TopicHeartbeat, codec.Encode(heartbeat))
-	p.askRefuserAgain(heartbeat)
+	p.askOriginal(heartbeat)
 }
 
 // Receive takes a message of machine.TopicHeartbeat.

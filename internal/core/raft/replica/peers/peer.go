@@ -43,6 +43,8 @@ type Peer struct {
 	admitsUs, hasAdmittedUs bool
 	// challengedAt is when another disk first called from another address, since the peer was last heard, or zero.
 	challengedAt Ticks
+	// hasMoved says that another disk has ever called from another address.
+	hasMoved bool
 	// refusedFrom is where the peer last said that this node's name is taken, if it has. See duplicate.go.
 	refusedFrom machine.Peer
 

@@ -24,6 +24,8 @@ type Config struct {
 	Now func() Ticks
 	// Resolve says where a node is to be sought while it is not heard.
 	Resolve func(node string) (machine.Peer, bool)
+	// MayBeCopy reports whether this process runs elsewhere than its cluster map says. See duplicate.go.
+	MayBeCopy func() bool
 	// Watch is called once for each new peer.
 	Watch func(*Peer) Watcher
 	// Muted reports whether the node must neither hear nor be heard just now.
