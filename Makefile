@@ -174,7 +174,7 @@ bin/sdk/typescript.built: $(NODE_TOOLS) $(wildcard sdk/typescript/*.* sdk/typesc
 	touch $@
 
 ## To attack it harder. See docs/development/testing.md.
-.PHONY: simulate simulate-load torture audit audit-programs mutants fuzz model schemathesis alerts chart
+.PHONY: simulate simulate-load torture many-shards audit audit-programs mutants fuzz model schemathesis alerts chart
 
 # Whole clusters on simulated machines, on every core. SEED replays one run with its logs, and
 # TENANT adds that tenant's timeline.
@@ -201,6 +201,14 @@ torture:
 	go test -count=1 -timeout 0 ./test/faults -run TestTorture -v \
 		-torture.for $(DURATION) -torture.mode $(MODE) -torture.seed $(SEED)
 	go test -count=1 -timeout 0 ./test/bench -run TestRecoveryUnderLoad -v -recovery.writes $(WRITES)
+
+# The fault tests on real processes, with more shards than a node keeps awake. RUN picks some.
+many-shards: SHARDS ?= 96 384
+many-shards: RUN ?= .
+many-shards:
+	for shards in $(SHARDS); do \
+		go test -count=1 -timeout 0 ./test/faults -run '$(RUN)' -harness.shards $$shards || exit; \
+	done
 
 # A second opinion, from a client and a checker that share nothing with the rest. See docs/development/testing.md.
 audit:
