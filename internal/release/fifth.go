@@ -86,3 +86,6 @@ const CopiesAskFirst = fifth
 
 // RecoveryOutlivesElections has a shard record that it has had only elections, and no restart, since a recovery.
 const RecoveryOutlivesElections = fifth
+
+// RetriesOutlastTheirHour holds a whole hour of a survivor's keys, and doubts a write that is rescued after its retry's key.
+const RetriesOutlastTheirHour = fifth

@@ -1,6 +1,8 @@
 package apply
 
 import (
+	"time"
+
 	"tidewell.dev/homeport/internal/core/shard/cache"
 	"tidewell.dev/homeport/internal/core/shard/keyspace"
 	"tidewell.dev/homeport/internal/core/shard/schema"
@@ -85,7 +87,18 @@ func (c *Change) holdGenerations() {
 		if held.GetTerm() != 0 {
 			state.HeldGenerations.First = held.First
 		}
+		if state.GenerationClosed && c.Allows(release.RetriesOutlastTheirHour) {
+			state.HeldGenerations.End++ // The closed one takes no retry, and the next may end at once.
+		}
 	}
+}
+
+// mayHaveForgottenRetry reports whether a write that a disk has only now handed over is so old that the record of its
+// client's retry may have gone. A date that lies ahead shows a wrong calendar, and so says nothing of its age.
+func (c *Change) mayHaveForgottenRetry(w *shardpb.Entry) bool {
+	hasDroppedAny := cache.OldestLive(c.State.IdempotencyGeneration) > 0
+	return c.Allows(release.RetriesOutlastTheirHour) && w.IdempotencyKey != "" && hasDroppedAny &&
+		max(c.unixMs-w.UnixMs, w.UnixMs-c.unixMs) >= time.Hour.Milliseconds()
 }
 
 // nextGeneration begins one, or postpones that. If keys fall due by that, it holds all that the other region may have had by now.

@@ -26,6 +26,7 @@ func (rs *resolver) rescue(c *Change, r *shardpb.Rescue) Result {
 			item.Write.Epoch, item.Write.Seq = c.current(item.Write.Tenant).Epoch, 0
 		}
 		item.Write.Term = c.ShardState.Term
+		item.MayBeInForce = item.MayBeInForce || !ledger.IsCreation(item) && c.mayHaveForgottenRetry(item.Write)
 		if item.Origin != c.Here && !ledger.IsPlaced(item) {
 			item.Write.Incarnation = item.Offset // so that it sorts before those that its own region has kept
 		}
