@@ -54,6 +54,7 @@ const Detours = fifth
 
 // NumbersPassEachBreak raises a tenant's shift for each takeover and raise, and not only for the last since its number.
 const NumbersPassEachBreak = fifth
+
 // ChecksPlaced has a commit's entry say which write it found in each record that it only checked.
 const ChecksPlaced = fifth
 
@@ -65,6 +66,7 @@ const RestoresRaiseEpochs = fifth
 
 // CreationsKept keeps a tenant's creation among its changes of epoch, however many follow.
 const CreationsKept = fifth
+
 // GivenUpSources has a replica name the entries of the writes that it gave up, so that none is filed which is known
 // never to have been committed.
 const GivenUpSources = fifth
@@ -81,6 +83,7 @@ const DivergedKeys = fifth
 
 // RelayedDecisions has a replica hand over the other region's quotas and discards among the entries that it gave up.
 const RelayedDecisions = fifth
+
 // CopiesAskFirst has a node at a new address ask the peers that it knew whether its name is taken, and wait for that.
 const CopiesAskFirst = fifth
 

@@ -30,7 +30,7 @@ UNFORESEEABLE = {
     "must be [*] alone, or ETags in quotes": "getRecord",
     "(eq|start|end) must be a JSON": "queryIndex",
     "the index's name must be": "createTenant",
-    "must be a 64-bit integer|cannot be a JSON number": "commit failover vouch",
+    "must be a 64-bit integer|cannot be a JSON number": "commit failover setQuota vouch",
 }
 
 
