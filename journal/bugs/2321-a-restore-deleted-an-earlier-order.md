@@ -6,7 +6,7 @@
 
 **Fix.** A restore in place lists the tenant's items that were written before its time and made again after it. It makes each on the saved records before it compares them (`replays.go`), so a repeat of the restore writes nothing. One that those records do not allow is named, and the command fails. [The decision](../decisions/a-tenant-is-restored-whole.md) has the options.
 
-**Later.** A rebuilt cluster or a deleted tenant has no ledger, and there nothing named such a write. The feed now tells an archive when a replayed write was first made, and a restore names those that fall before its time (`past/replays.go`). Each file's summary counts its generation's replays, so only files that have some are read. A tenant whose creation was stranded too is named as well.
+**Later.** A rebuilt cluster or a deleted tenant has no ledger, and there nothing named such a write. The feed now tells an archive when a replayed write was first made, and a restore names those that fall before its time (`past/replays.go`). Each file's summary counts its generation's replays, so only files that have some are read. A tenant whose creation was stranded too is named as well. The seeded model, given cuts, takeovers and replays, found one fault in that within 150 seeds: a replay into a later tenant of the name was missed for its low `seq`.
 
 **What is left.** A named write is made again by hand: the archive has what the replay left in the damaged records, and not what was asked. It cannot name a replay that fell in one of its gaps, nor a client's own repeat, which the feed shows as a new write.
 

@@ -6,7 +6,7 @@
 
 **Fix.** The runbook undoes only what the deploy did, under conditions, and compares in a cluster on the operator's machine. From level 5, a restore first names the seqs that it undoes, and their repeats are `idempotency_mismatch`. The runs are kept with the tenant's numbers, which already replicate and retract.
 
-**What is left.** Until the upgrade is finished, such a repeat is still confirmed. A replayed write that a restore keeps has its repeat refused too, with the advice to read first.
+**What is left.** Until the upgrade is finished, such a repeat is still confirmed, and the restore says so (`TestARepeatOfAnUndoneWriteIsRefusedBeforeTheUpgradeIsFinished` is marked). A node of 0.4.0 answers a repeat from its key before it looks at anything else, even the epoch, and nothing that it obeys removes a key but the tenant's deletion, which also ends its credentials. Refusing the restore would deny it to a cluster that has gone back. A replayed write that a restore keeps has its repeat refused too, with the advice to read first.
 
 Later: [2522](2522-a-corrected-restore-disowned-a-write.md), [2523](2523-a-replayed-restore-disowned-the-survivors-writes.md).
 
@@ -17,3 +17,5 @@ Later: [2522](2522-a-corrected-restore-disowned-a-write.md), [2523](2523-a-repla
 **Test.** `TestTheRunbookIsFollowedWordForWordWhileBuyersWrite`, which runs the page's commands.
 
 **Found by** a model, testing on real processes.
+
+A restore drops a later index with an ordinary request. So the keyed repeat of that index's definition gets its first answer and defines nothing, as it does after any drop. Awaiting the index then fails.

@@ -138,7 +138,30 @@ func (m *changing) takeNumber() {
 	m.highest = number
 }
 
-// One tenant goes through random changes, a takeover and a deletion, and is then restored to random times of those.
+// strand has a takeover strand some new records. A restore to any later time must have them, if they are ever replayed.
+func (m *changing) strand() {
+	homeport(m.t, m.c, "move", "shop", "--to", "east")
+	m.liftQuota()
+	homeport(m.t, m.c, "put", "shop", "crossed", "1", "--both")
+	m.records["crossed"] = "1"
+	m.c.Must(m.c.Cut())
+	for i := range 1 + m.random.IntN(3) {
+		key := fmt.Sprint("stranded-", i)
+		homeport(m.t, m.c, "put", "shop", key, "1", "--region", "east")
+		m.records[key] = "1"
+	}
+	homeport(m.t, m.c, "failover", "--from", "east", "--yes")
+	m.c.Must(m.c.Heal())
+	homeport(m.t, m.c, "status", "--wait", "80s")
+}
+
+func (m *changing) liftQuota() {
+	_, err := m.client.SetQuota(m.t.Context(), "shop", nil)
+	m.c.Must(err)
+	m.quota = ""
+}
+
+// One tenant goes through random changes, a takeover, replays and a deletion, and is then restored to random times.
 func TestARestoreGivesBackTheWholeTenant(t *testing.T) {
 	t.Parallel()
 	c := harness.Start(t, local.Options{Shards: 1, RTT: 2 * time.Millisecond})
@@ -153,13 +176,17 @@ func TestARestoreGivesBackTheWholeTenant(t *testing.T) {
 	create()
 	var times []string
 	wanted := map[string]string{}
+	replayAt := 60 + m.random.IntN(40)
 	for i := range 100 {
 		m.step()
 		times = append(times, past.Spell(momentBetweenWrites().UnixMilli()))
 		wanted[times[i]] = fmt.Sprint(m.wholeTenant)
 		if i == 50 {
-			homeport(t, c, "failover", "--from", "east", "--yes")
-			homeport(t, c, "status", "--wait", "80s")
+			m.strand()
+		}
+		if i == replayAt {
+			m.liftQuota()
+			homeport(t, c, "stranded", "replay", "--all", "--yes")
 		}
 	}
 	m.takeNumber()
@@ -174,7 +201,8 @@ func TestARestoreGivesBackTheWholeTenant(t *testing.T) {
 		}
 		m.takeNumber()
 	}
-	for range 10 {
+	restore(times[replayAt])
+	for range 9 {
 		restore(times[m.random.IntN(len(times))])
 	}
 

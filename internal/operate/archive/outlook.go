@@ -103,6 +103,9 @@ func (c Cluster) Foresee(ctx context.Context, b *Backup, plan *Plan) (*Outlook, 
 		if g.obstacle == nil {
 			g.nameLaterReplays(tenant, b.LaterReplays[tenant])
 			g.noteSettings()
+			if o.cluster.lacks(release.UndoneByRestore) && g.inPlace && g.present.Seq > g.own.Seq {
+				g.note("the repeats of the writes that it loses are still confirmed, since the upgrade is not finished")
+			}
 			o.Notes = append(o.Notes, g.notes...)
 		}
 	}

@@ -292,3 +292,24 @@ func TestThePreviousReleasesFeaturesWorkThroughAnUpgrade(t *testing.T) {
 	}
 	c.Converge()
 }
+
+// The tenant has moved so often that its next move catches its sequences up.
+func TestNumbersPassATakeoverThatStrandsACatchUp(t *testing.T) {
+	c := shop(t)
+	lastNumber(c, East, order("first"))
+	for range 8 {
+		c.Done(East, c.Begin(East, Move(West, "acme")), 1)
+		c.Done(West, c.Begin(West, Move(East, "acme")), 1)
+	}
+	c.Converge()
+	c.DropFrom(East, func(topic machine.Topic, _ []byte) bool { return topic == machine.TopicMirror })
+	c.Begin(East, Move(West, "acme"))
+	c.Eventually("East has given it up", func() bool { return c.Tenant(East, "acme").GetOwner() == West })
+	c.Kill(East)
+	c.AwaitOwner("acme", West)
+	survivors := lastNumber(c, West, order("survivor's"))
+	wantAbove(c, survivors, limits.UnreplicatedNumbers)
+	c.BringBack(East)
+	c.Done(West, c.Begin(West, Move(East, "acme")), 1)
+	wantAbove(c, lastNumber(c, East, order("last")), survivors)
+}

@@ -7,6 +7,7 @@ import (
 	"tidewell.dev/homeport/internal/core/generation"
 	"tidewell.dev/homeport/internal/vfs"
 	pb "tidewell.dev/homeport/proto/homeportv1"
+	"tidewell.dev/homeport/test/knownissue"
 	. "tidewell.dev/homeport/test/stories"
 )
 
@@ -204,4 +205,16 @@ func TestAWriteWhoseRetryARestoreUndidBeforeTheRejoinStaysOpen(t *testing.T) {
 	c.ForceOpen("sale")
 	c.WantRecord("sale", "1")
 	Equal(c, "its state", c.ItemsFor("sale")[0].State.Name(), "replayed")
+}
+
+func TestARepeatOfAnUndoneWriteIsRefusedBeforeTheUpgradeIsFinished(t *testing.T) {
+	knownissue.Expect(t, 2328, "is confirmed")
+	c := NewCluster(t, WithOneLog, AtPreviousLevel)
+	c.Create("acme", East)
+	sale := c.Must(East, order("sale")).GetCommit()
+	c.Do(East, declaration(&pb.Seqs{First: sale.Seq, Last: sale.Seq, Epoch: sale.Epoch}, false))
+	c.Must(East, Put("acme", "sale", "", ""))
+	if c.Do(East, order("sale")).GetCommit() != nil {
+		t.Error("the repeat of a write that a restore has undone is confirmed")
+	}
 }

@@ -22,6 +22,9 @@ var (
 	seeds     = flag.Uint64("seeds", 6, "how many seeds it tries")
 )
 
+// keptSeeds have failed. In 1053, a stranded tenant is replayed after another of its name has been deleted.
+var keptSeeds = []uint64{1053}
+
 // excuse is a stretch of time that the manual lets the archive refuse.
 type excuse struct{ from, to time.Time }
 
@@ -37,7 +40,11 @@ type day struct {
 const shortPeriod = 20 * time.Second
 
 func TestEveryTimeIsRestoredWholeOrRefusedForCause(t *testing.T) {
-	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
+	tried := slices.Clone(keptSeeds)
+	for i := range *seeds {
+		tried = append(tried, *firstSeed+i)
+	}
+	for _, seed := range tried {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			story(t, func(m *model) {
 				m.random, m.keep = rand.New(rand.NewPCG(seed, 73)), generationsKept*shortPeriod

@@ -131,7 +131,8 @@ func (s *replaySearch) isLacking(e *event.Event) bool {
 	if !existed {
 		return e.Time() > s.at
 	}
-	return e.Epoch >= point.Epoch && e.Seq > point.Seq
+	// A later tenant of the name has a higher epoch, and counts its seqs afresh.
+	return e.Epoch > point.Epoch || e.Epoch == point.Epoch && e.Seq > point.Seq
 }
 
 func (s *replaySearch) note(e *event.Event) {
