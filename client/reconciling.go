@@ -7,11 +7,14 @@ import (
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
+// summariesPerPage is the most that a node gives. Each page waits for its slowest shard.
+const summariesPerPage = 1000
+
 // StrandedSummary yields, for each tenant with open items, how many of its writes [Client.ReplayClean] would replay,
 // and how many it would leave open. An empty tenant means any.
 func (c *Client) StrandedSummary(ctx context.Context, tenant string) iter.Seq2[*pb.StrandedSummary, error] {
 	return pages(func(cursor string) ([]*pb.StrandedSummary, string, error) {
-		request := &pb.SummarizeStrandedRequest{Tenant: pb.NilIfEmpty(tenant), Cursor: cursor}
+		request := &pb.SummarizeStrandedRequest{Tenant: pb.NilIfEmpty(tenant), Cursor: cursor, Limit: summariesPerPage}
 		response, err := c.list(ctx, &pb.Request{Body: &pb.Request_SummarizeStranded{SummarizeStranded: request}})
 		return response.GetSummarizeStranded().GetItems(), response.GetSummarizeStranded().GetNext(), err
 	})

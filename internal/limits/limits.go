@@ -56,6 +56,12 @@ const (
 	SnapshotPageItems = PageBytes / DecodedItemBytes
 )
 
+// How many shards a page of the ledger's summary asks at once. Its cursor names a shard and a tenant for each.
+const (
+	SummaryLanes       = 16
+	SummaryCursorBytes = SummaryLanes * (NameLength + len("4294967295.,"))
+)
+
 // What a cursor of the change feed may hold. With the longest names and offsets, it still fits in HeaderBytes.
 const (
 	FeedShards      = 400

@@ -70,5 +70,9 @@ func (r *Region) readSummaries(actor string, request *pb.Request, complete bool,
 			return &pb.Response{Body: &pb.Response_SummarizeStranded{SummarizeStranded: page}}
 		},
 	}
-	p.startFor(q.GetTenant(), q.Cursor, q.Limit)
+	if q.GetTenant() == "" {
+		p.startInLanes(q.Cursor, q.Limit)
+	} else {
+		p.startFor(q.GetTenant(), q.Cursor, q.Limit)
+	}
 }

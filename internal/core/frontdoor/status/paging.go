@@ -20,6 +20,8 @@ type paging[T interface{ SizeVT() int }] struct {
 	ask    func(cursor string, limit uint32) *pb.Request
 	unwrap func(*pb.Response) (items []T, next string)
 	wrap   func(items []T, next string) *pb.Response
+	// passed is how many shards are left to other lanes after each of this one's (paging_lanes.go).
+	passed uint32
 
 	items       []T
 	size        int
@@ -60,15 +62,16 @@ func (p *paging[T]) fill(id uint32, cursor string, room int) {
 		for _, item := range items {
 			p.size += item.SizeVT()
 		}
+		following := id + 1 + p.passed
 		switch {
 		case next != "":
 			next = fmt.Sprintf("%d.%s", id, next)
-		case int(id)+1 == p.region.Shards:
+		case int(following) >= p.region.Shards:
 		case len(items) < room && p.size < limits.PageBytes:
-			p.fill(id+1, "", room-len(items))
+			p.fill(following, "", room-len(items))
 			return
 		default:
-			next = fmt.Sprintf("%d.", id+1)
+			next = fmt.Sprintf("%d.", following)
 		}
 		page := p.wrap(p.items, next)
 		page.Unconfirmed = p.unconfirmed

@@ -75,7 +75,8 @@ func Request(request *pb.Request) *pb.Error {
 			That(r.Kind == "" || r.Kind == pb.KindWrite || r.Kind == pb.KindCreation || r.Kind == pb.KindAny, "kind must be write, creation or any"))
 	case *pb.Request_SummarizeStranded:
 		r := body.SummarizeStranded
-		return cmp.Or(validName("tenant", cmp.Or(r.GetTenant(), "any")), validPage(r.Cursor, r.Limit))
+		return cmp.Or(validName("tenant", cmp.Or(r.GetTenant(), "any")), validPage("", r.Limit),
+			validText("a cursor", r.Cursor, limits.SummaryCursorBytes))
 	case *pb.Request_Changes:
 		return validChanges(body.Changes)
 	case *pb.Request_ShardChanges:
