@@ -19,7 +19,10 @@ It broke X1.
 
 **Second fix.** From level 4, an order to delete reaches every attempt at its tenant's creation that the ledger has by then (`withLosingAttempts` in `shard/deletions.go`). No write has to be told from another, and the loser's own go too: the ledger showed them as this tenant's.
 
-**What stands.** An attempt that reaches the ledger only after the order may be a new tenant, which a survivor made under the same key after a deletion that it never saw. It is spared, with any write from a returning disk that may be its own.
+**What stands.** An attempt that reaches the ledger only after the order may be a new tenant, which a survivor made under the same key after a deletion that it never saw. It is spared, with any write from a returning disk that may be its own. `TestADeletionTakesALosingAttemptThatIsFiledAfterItsOrder` shows that, and is expected to fail.
+
+Two more fixes were weighed, and neither was built. An order could wait for a complete ledger, but then no tenant could be deleted while a region is away. Or it could reach every attempt from an earlier term than its own.
+But a deposed region that still runs may delete the tenant too, and make a new one under that key, in such a term. Its acknowledged writes would be erased on a guess.
 
 **Tests.** `TestADeletionTakesWritesThatFollowALosingAttemptAtItsCreation`, `TestADeletionTakesALosingAttemptsWritesAndThoseOfAForgottenEpoch` and `TestALosingAttemptShieldsNoWriteThatADiskBringsBack`.
 

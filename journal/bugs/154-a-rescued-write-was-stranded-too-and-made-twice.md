@@ -17,5 +17,6 @@ The write is still listed twice, as one with a key is. To leave the second item 
 The rescued item's place in the log gives the key that is made up for the takeover's, so each now finds the other, and one entry closes both (`withOtherListings`).
 And any discard first asks whether its write has been made again, and answers `superseded` if so. The tests are the two named `…OfARescuedWriteClosesItsStrandedItem`, and `TestTheDiscardOfAWriteThatIsInForceSaysSo`.
 If damage has left the rescued item without its incarnation, the takeover's stays open until it is decided. It is still made once at most, and its discard is answered truly.
+`TestTheReplayOfARescuedWriteWithNoIncarnationClosesItsStrandedItem` is expected to fail. Such an item has no seq either, so only a scan of all the tenant's items, within one command, could find the other.
 
 **Found by** an independent tester of the promises, on real processes.

@@ -25,6 +25,7 @@ and would have to be shown as open again once an earlier write had been forced o
 
 - A whole stays open if it is filed after its pieces were forced, or while an earlier write to one of its records is open. If that write is forced, only the whole can put the record right. Otherwise its replay writes nothing,
   and [its retry is refused](188-a-retry-wrote-a-forced-piece-again.md). The tests are `TestAWholeWriteStaysOpenBehindAnEarlierWriteToItsRecord` and `TestTheReplayOfAWholeThatCameAfterItsPiecesWereForcedWritesNothing`.
+  `TestAWholeThatCameAfterItsPiecesWereForcedIsClosed` is expected to fail. To close a whole as it is filed is unsafe: its disk may bring an earlier write next, and once that is forced nothing could put the record right.
 - A piece has no key if that had expired on its disk, if damage destroyed the idempotency record too, or if 0.1.0 filed it. Nor has a delete that only a list of records showed.
 
 **The run's other complaints were the checker's.** It took the replay of a piece for that of the whole write. So it saw parts of commits, records that were missing, a key that was used twice and a read that it could not place.

@@ -13,6 +13,9 @@ Orders of five records were slow too: 9,300 took 68 s to export while their tena
 
 **Still open.** That cost is a promise missed. To be exact a page must rehearse all before it, which no bound on a read's time allows. `TestAnItemBehindTenThousandOperationsSaysGuard` is expected to fail.
 
+Two ways round were weighed, and neither was built. A page could rehearse only the items that share a record with its own. But to find those it must still decode every earlier item, and a quota or a unique index makes them all count.
+Or a page could come back empty and go on with its rehearsal the next time. That needs the tenant to be unwritten meanwhile, and stops at the same 64 MiB.
+
 **Test.** `TestAPageOfTheLedgerWorksOutOnlySoManyOperations`.
 
 **Found by** a model that filled small disks on real processes, and then read the ledger back.

@@ -4,11 +4,12 @@
 
 **Cause.** It is [1480](1480-a-conflict-differs-while-a-key-expires.md), whose fix begins at level 4. At level 3 an expired key refuses a replay until its record is dropped, and each region drops that in its own time.
 
-**Fix.** At that level a listing gives any other conflict before that of an expired key.
+**First fix.** A listing gave any other conflict before that of an expired key. An item with no other still said `key` in one region only, since what a replay does at level 3 cannot change.
 
-**Still open.** An item with no other conflict says `key` in the region that has the record, and nothing in the other, for up to 15.5 minutes. Each is true of its own region. To call it clean in both would be false
-while the owner has the record, and what a replay does at level 3 cannot change. A leader could turn a replay by id into a forced one, but not a step of a bulk replay.
+**Fix.** A listing and a rehearsal ignore an expired key at every level. If the owner still has its record, the leader proposes no replay of that item, and answers `unavailable`. A bulk replay waits there.
 
-**Tests.** `TestAnExpiredKeyHidesNoOtherConflictAtTheOldestLevel`, and `TestAnExpiredKeyIsNoConflictInEitherRegionAtTheOldestLevel`, which is expected to fail.
+**Cost.** That wait lasts up to 16 minutes, or until the upgrade is finished. Force does not wait.
+
+**Tests.** `shard/expired_key_test.go`.
 
 **Found by** [fresh seeds](../findings/seeds-that-still-fail.md#not-traced).

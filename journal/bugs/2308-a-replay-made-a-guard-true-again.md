@@ -13,7 +13,11 @@ no other decision on the shard's ledger has been proposed since the rehearsal be
 **Cost.** Orders are `guard` after a forced or retried put of their stock over other sales, where force used to make them. Until the upgrade is finished, a shard
 makes guarded adds by id one at a time, and rehearses each step of a bulk replay.
 
-**What stands.** A leader that still runs 0.4.0 applies that release's rules.
+One tenant's run of replays could leave another's guarded add no moment with nothing proposed. Decisions are now counted by a hash of their tenant (`TestAScreenedReplayWaitsOnlyForDecisionsThatBearOnItsTenant`).
+A guarded add by id still waits for a bulk replay of its own tenant, or of all.
+
+**What stands.** A leader that still runs 0.4.0 applies that release's rules. No newer node can stop it: it takes requests itself, and a follower that refused its entry would diverge.
+`TestALeaderOfThePreviousReleaseRestocksOnce` is expected to fail.
 
 **Test.** `TestNoOrderIsRestockedTwice`, and `test/stories/ledger/overrides_test.go` at levels 3, 4 and 5.
 

@@ -64,5 +64,6 @@ write p50 and p99 were 2.3 and 6.8 ms, and 1.6 and 2.8 before. A million went in
 ## What is left
 
 - Expiries after a rejoin count among the 100,000 deletes that a tenant with open items keeps tombstones for. Past that, that tenant's stranded puts of new records have the conflict `unknown`.
+  That is true, and force passes it. An expiry could go without a tombstone, since records that open items name are spared. But not those that an item needs absent, so such an item would be called clean over a client's put.
 - A region of one node goes by its one calendar.
 - No metric says how far behind the sweep is.

@@ -51,6 +51,6 @@ before the change, and 16 after it never.
 ## What remains
 
 - A step of an undo takes at least one entry, and one such as this stores its 24 MiB three times. That held a returning node's loop for 260 ms.
-- When a rejoin ends after a second takeover, `matchEarlierTerms` reads every item of the shard's ledger in one command. It now reads at
-  most about 4 KiB of each, but their number has no bound.
+- When a rejoin ended after a second takeover, `matchEarlierTerms` read every item of the shard's ledger in one command. It has since been
+  divided into steps (`matchStep`), which `shard/watch_test.go` tests.
 - A tenant is not charged for the records that are read later for its undos.

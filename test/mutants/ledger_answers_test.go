@@ -9,7 +9,7 @@ var ledgerAnswerMutants = []mutant{
 		"shard/rules/source.go", " || s.Applying == nil", "",
 		indexStory("TestAnItemThatFreesRoomInAnIndexDoesNotSayQuota")),
 	oneEdit("ledger: let an expired key hide a conflict",
-		"shard/rules/ledger_describe.go", "s.judgeListed(item, now)", "s.Judge(item, now)",
+		"shard/rules/ledger_same_key.go", "s.judgesAs(release.Rolling) && holder", "s.Allows(release.Rolling) && holder",
 		inShard("TestAnExpiredKeyHidesNoOtherConflictAtTheOldestLevel")),
 	oneEdit("ledger: work out any number of large pages at once",
 		"shard/reads/ledger_forecast.go", "f.large || q.IsSmall()", "true",

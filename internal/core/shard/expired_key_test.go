@@ -4,8 +4,9 @@ import (
 	"testing"
 
 	"tidewell.dev/homeport/internal/core/shard/rules"
+	"tidewell.dev/homeport/internal/core/shard/shardpb"
 	"tidewell.dev/homeport/internal/release"
-	"tidewell.dev/homeport/test/knownissue"
+	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
 // outlastAMisusedKey strands a write to a, at the oldest level, and has West write a record under its key. That key
@@ -29,7 +30,23 @@ func TestAnExpiredKeyHidesNoOtherConflictAtTheOldestLevel(t *testing.T) {
 }
 
 func TestAnExpiredKeyIsNoConflictInEitherRegionAtTheOldestLevel(t *testing.T) {
-	knownissue.Expect(t, 2201, `east lists the conflicts \[STRANDED_CONFLICT_KEY\]`)
 	east, west := outlastAMisusedKey(t, "b")
 	bothSay(t, east, west, rules.NoConflict)
+}
+
+func TestACleanReplayWaitsForAnExpiredKeyAtTheOldestLevel(t *testing.T) {
+	east, west := outlastAMisusedKey(t, "b")
+	west.moveAcme(pb.East)
+	exchange(east, west)
+	replay := &pb.ResolveRequest{Id: east.ledger()[0].Id}
+	step := &pb.Request{Body: &pb.Request_ReplayStep{ReplayStep: &pb.ReplayStep{Order: 1}}}
+	for _, answer := range []*pb.Response{east.replayAsLeader(replay), east.askAsLeader(step, &shardpb.Command{})} {
+		if answer.GetError().GetCode() != pb.Code_CODE_UNAVAILABLE {
+			t.Errorf("it was answered %v", answer)
+		}
+	}
+	east.moveAcme(pb.West) // That has dropped the record.
+	exchange(east, west)
+	west.replayInBulkAsLeader()
+	west.wantDocument("a", "1")
 }

@@ -3,6 +3,8 @@ package shard
 import (
 	"slices"
 
+	"github.com/zeebo/xxh3"
+
 	"tidewell.dev/homeport/internal/core/shard/apply"
 	"tidewell.dev/homeport/internal/core/shard/ledger"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
@@ -52,27 +54,61 @@ func (s *Shard) NeedsScreening(request *pb.Request) bool {
 	return request.GetReplayStep() != nil || request.GetResolve() != nil && !request.GetResolve().Discard
 }
 
-// decisionCounts are the replays, discards and steps of bulk replays that this replica has proposed, and those of them
-// that have been applied or given up.
-type decisionCounts struct{ proposed, ended uint64 }
+// tally counts the replays, discards and steps of bulk replays that this replica has proposed, and those of them that
+// have been applied or given up.
+type tally struct{ proposed, ended uint64 }
+
+// decisionCounts keeps tenants apart by a hash of their names, since a decision changes only its own tenant's ledger.
+// Otherwise a run of one tenant's replays would leave another's no moment for its own.
+type decisionCounts struct {
+	all, ofEveryTenant tally
+	byTenant           [64]tally
+}
+
+// of returns the tally of a tenant's own decisions, or of the steps that go through every tenant if the name is empty.
+func (d *decisionCounts) of(tenant string) *tally {
+	if tenant == "" {
+		return &d.ofEveryTenant
+	}
+	return &d.byTenant[xxh3.HashString(tenant)%uint64(len(d.byTenant))]
+}
 
 // count counts a decision, which ends when the function that it returns is called.
-func (d *decisionCounts) count(done func(Result)) func(Result) {
-	d.proposed++
+func (d *decisionCounts) count(tenant string, done func(Result)) func(Result) {
+	own := d.of(tenant)
+	own.proposed++
+	d.all.proposed++
 	return func(result Result) {
-		d.ended++
+		own.ended++
+		d.all.ended++
 		done(result)
 	}
 }
 
-// DecisionsEnded is for a Screening. It must be asked before the screening reads anything.
-func (s *Shard) DecisionsEnded() uint64 { return s.decisions.ended }
+// bearingOn returns the tally of the decisions that may change a tenant's ledger, or any tenant's if the name is empty.
+func (d *decisionCounts) bearingOn(tenant string) tally {
+	if tenant == "" {
+		return d.all
+	}
+	own := d.of(tenant)
+	return tally{own.proposed + d.ofEveryTenant.proposed, own.ended + d.ofEveryTenant.ended}
+}
+
+// DecisionsEnded is for the Screening of a request. It must be asked before the screening reads anything.
+func (s *Shard) DecisionsEnded(request *pb.Request) uint64 {
+	tenant := request.GetReplayStep().GetTenant()
+	if replay := request.GetResolve(); replay != nil {
+		tenant, _ = TenantOfStranded(replay.Id)
+	}
+	return s.decisions.bearingOn(tenant).ended
+}
 
 // ProposeScreened is Propose for a replay, or a step of a bulk replay, that Screen has not refused.
 func (s *Shard) ProposeScreened(c *shardpb.Command, found apply.Screening, done func(Result)) {
-	if found.Doubtful && found.DecisionsEnded != s.decisions.proposed {
+	tenant, _ := replayedTenant(c)
+	if found.Doubtful && found.DecisionsEnded != s.decisions.bearingOn(tenant).proposed {
 		done(apply.Refused(pb.Errorf(pb.Code_CODE_UNAVAILABLE,
-			"shard %d makes one such replay at a time until the upgrade is finished; try again", s.ID)))
+			"shard %d makes one such replay of a tenant at a time until the upgrade is finished; try again", s.ID)))
 		return
 	}
 	if replay := c.GetResolve(); replay != nil && replay.Request.IfCurrent == nil {

@@ -11,6 +11,7 @@ import (
 	"tidewell.dev/homeport/internal/core/shard/reads"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 	pb "tidewell.dev/homeport/proto/homeportv1"
+	"tidewell.dev/homeport/test/knownissue"
 )
 
 // The salvage could read only the first of a write's two records. A returning disk has both, and not the entry.
@@ -282,6 +283,36 @@ func TestTheReplayOfAWholeThatCameAfterItsPiecesWereForcedWritesNothing(t *testi
 		t.Fatalf("the whole is %v", state)
 	}
 	retry()
+}
+
+func TestAWholeThatCameAfterItsPiecesWereForcedIsClosed(t *testing.T) {
+	knownissue.Expect(t, 171, "the whole is STRANDED_STATE_OPEN")
+	east, _ := peerShards(t)
+	_, pieces, whole := aWriteAndItsPieces(t)
+	east.fileRescued(pieces...)
+	east.forceAll()
+	east.fileRescued(whole)
+	if state := east.ledger()[2].State; state != ledger.Superseded {
+		t.Errorf("the whole is %v", state)
+	}
+}
+
+// Damage can leave a rescued write without its log's incarnation, by which it finds the takeover's item of that write.
+func TestTheReplayOfARescuedWriteWithNoIncarnationClosesItsStrandedItem(t *testing.T) {
+	knownissue.Expect(t, 154, "1 of its two items are open")
+	east, west := peerShards(t)
+	east.put("a", "1")
+	end := east.ShardState().Outbox.End
+	salvage, _ := east.ReadSalvage(pb.East, end, nil, nil)
+	west.takeOver()
+	west.fileRescued(ledger.PlacedItem(ownership.Position{Origin: pb.East, Offset: end}, salvage.Entries[0]))
+	rescued := west.ledger()[0]
+	east.rejoin(west)
+	west.resolve(&pb.ResolveRequest{Id: rescued.Id, Force: true})
+	west.wantDocument("a", "1")
+	if open := west.State().StrandedOpen; open != 0 {
+		t.Errorf("%d of its two items are open", open)
+	}
 }
 
 // Its log must make the entries that it made then, since the other region has those.

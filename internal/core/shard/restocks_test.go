@@ -426,7 +426,7 @@ func (l *lone) askAsLeader(request *pb.Request, command *shardpb.Command) (respo
 		return l.do(command)
 	}
 	found := l.Screen(request)
-	found.DecisionsEnded = l.DecisionsEnded()
+	found.DecisionsEnded = l.DecisionsEnded(request)
 	if found.Refusal != nil {
 		return found.Refusal.Response()
 	}

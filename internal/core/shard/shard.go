@@ -183,7 +183,7 @@ func (s *Shard) Propose(c *shardpb.Command, done func(Result)) {
 	c.StepTenants = cmp.Or(s.StepTenants, apply.StepTenants)
 	if tenant, replays := replayedTenant(c); replays {
 		c.LostDictionaries = s.lostDictionaries(tenant)
-		done = s.noteUnapplied(tenant, unapplied{replays: 1}, s.decisions.count(done))
+		done = s.noteUnapplied(tenant, unapplied{replays: 1}, s.decisions.count(tenant, done))
 	}
 	s.propose(c, nil, s.needOfCommand(c), done)
 }

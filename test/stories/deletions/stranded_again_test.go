@@ -8,12 +8,20 @@ import (
 	"time"
 
 	pb "tidewell.dev/homeport/proto/homeportv1"
+	"tidewell.dev/homeport/test/knownissue"
 	. "tidewell.dev/homeport/test/stories"
 )
 
 // withALosingAttempt has each region take one attempt at the creation of shop. West's has the higher epoch and loses,
 // so East's is raised past it.
 func withALosingAttempt(t *testing.T) *Cluster {
+	c := beforeTheLoserReturns(t)
+	depose(c)
+	Equal(c, "the losing attempt's state", c.Ledger(East)[0].State, pb.StrandedState_STRANDED_STATE_SUPERSEDED)
+	return c
+}
+
+func beforeTheLoserReturns(t *testing.T) *Cluster {
 	c := withAcme(t, TwoSites, longLogs)
 	c.Sever()
 	c.Do(East, CreationUnder("shop", "shop", East))
@@ -26,8 +34,6 @@ func withALosingAttempt(t *testing.T) *Cluster {
 	c.StartRegion(East)
 	c.TakeOverWithTheDisksThatAreLeft(East)
 	c.Heal()
-	depose(c)
-	Equal(c, "the losing attempt's state", c.Ledger(East)[0].State, pb.StrandedState_STRANDED_STATE_SUPERSEDED)
 	return c
 }
 
@@ -66,6 +72,21 @@ func TestADeletionTakesALosingAttemptsWritesAndThoseOfAForgottenEpoch(t *testing
 	deleteShop(c)
 	Equal(c, "that the ledger shows the winner's document", ledgerShows(c, "stranded"), false)
 	Equal(c, "that it shows the loser's", ledgerShows(c, "of-the-loser"), false)
+}
+
+func TestADeletionTakesALosingAttemptThatIsFiledAfterItsOrder(t *testing.T) {
+	knownissue.Expect(t, 1190, "that the ledger shows the document")
+	c := beforeTheLoserReturns(t)
+	c.DropFrom(West, CarriesEntries)
+	c.Attend()
+	c.StartRegion(West)
+	c.Run(20 * time.Second)
+	order := c.Begin(East, deletion("shop", ""))
+	c.Run(5 * time.Second)
+	c.Heal()
+	c.Ended(East, order, "done")
+	c.Converge()
+	Equal(c, "that the ledger shows the document", ledgerShows(c, "of-the-loser"), false)
 }
 
 func TestALosingAttemptShieldsNoWriteThatADiskBringsBack(t *testing.T) {

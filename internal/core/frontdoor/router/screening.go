@@ -10,7 +10,7 @@ import (
 // (shard/apply/ledger_screening.go). A refusal is then answered without an entry, so it needs a barrier before the
 // read, and the lease after it.
 func (w *writer) screen(j *job, s *shard.Shard) {
-	decisions := s.DecisionsEnded()
+	decisions := s.DecisionsEnded(j.GetRequest())
 	s.Barrier(func(err error) {
 		if j.answered() {
 			return

@@ -60,10 +60,14 @@ func (h *Rehearsal) Screen(request *pb.Request) (found Screening, screened bool)
 			return Screening{Refusal: pb.Errorf(pb.Code_CODE_PRECONDITION_FAILED, "the ledger has an equal write of the "+
 				"same millisecond, which this replay would close unmade; finish the upgrade, and then replay both")}, true
 		}
-		if item == nil || !h.mayBeMisjudged(item) {
+		awaitsKey := item != nil && !body.Resolve.Force && h.AwaitsExpiredKey(item, h.Change)
+		if item == nil || !awaitsKey && !h.mayBeMisjudged(item) {
 			return Screening{}, true // If the item is damaged, its replay has the same trouble.
 		}
 		found = h.screenReplay(item, body.Resolve)
+		if awaitsKey && found.Refusal == nil {
+			found.Refusal = errAwaitsExpiredKey()
+		}
 		found.Doubtful = true
 	}
 	return found, h.Err == nil
@@ -75,6 +79,12 @@ func (h *Rehearsal) mayBeMisjudged(item *shardpb.Item) bool {
 	amidBranches := len(h.WatchOf(item.Write.Tenant).Forks) > 1
 	return amidBranches || h.GuardsAdd(item.Write) ||
 		!h.Allows(release.Rolling) && (h.HasDisplaced() || h.ChecksETag(item.Write))
+}
+
+// errAwaitsExpiredKey holds back a clean replay, which the rules of the shard's level would call a conflict.
+func errAwaitsExpiredKey() *pb.Error {
+	return pb.Errorf(pb.Code_CODE_UNAVAILABLE, "another write's use of a stranded write's idempotency key has expired, "+
+		"and is dropped within 16 minutes; try again then, or finish the upgrade")
 }
 
 func (h *Rehearsal) screenCommit(r *pb.CommitRequest) Screening {
@@ -115,8 +125,12 @@ func (h *Rehearsal) screenStep(step *pb.ReplayStep) Screening {
 		if h.authority(item.Write.Tenant).Owner != h.Here { // The step ends here by itself.
 			return Screening{Items: uint32(i) + 1}
 		}
-		doubtful := h.mayBeMisjudged(item)
+		doubtful, awaitsKey := h.mayBeMisjudged(item), h.AwaitsExpiredKey(item, h.Change)
 		switch refusal := h.Replay(item, false); {
+		case refusal == nil && awaitsKey && i == 0:
+			return Screening{Refusal: errAwaitsExpiredKey()}
+		case refusal == nil && awaitsKey:
+			return Screening{Items: uint32(i)}
 		case refusal == nil || !doubtful:
 		case i == 0:
 			return Screening{PassOver: name}

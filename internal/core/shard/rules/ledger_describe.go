@@ -35,7 +35,7 @@ func (s *Source) DescribeItem(name []byte, item *shardpb.Item, now present) *pb.
 		described.BeforeUnknown, described.Incomplete = w.Undo == nil && !item.Emptied, w.Incomplete
 	}
 	if item.State == ledger.Open {
-		v := s.judgeListed(item, now)
+		v := s.Judge(item, now)
 		described.Conflict, described.ConflictKey = v.Conflict, v.record
 	}
 	return described

@@ -205,24 +205,20 @@ func (s *Source) judgeRetryOfWrite(item *shardpb.Item, now present) Verdict {
 
 // hasLetGo reports whether a write's key has expired. The regions agree on that, while each drops the record in its own time.
 func (s *Source) hasLetGo(holder *keyspace.IdempotencyRecord, now present) bool {
-	return s.Allows(release.Rolling) && holder.Within(now.WholeState().KeysExpired)
+	return s.judgesAs(release.Rolling) && holder.Within(now.WholeState().KeysExpired)
 }
 
-// judgeListed is Judge for a listing. Below feature level 4 an expired key refuses a replay for as long as its record is
-// stored, which differs between the regions. So any other conflict comes before that one.
-func (s *Source) judgeListed(item *shardpb.Item, now present) Verdict {
-	v := s.Judge(item, now)
-	if v.Conflict != ConflictKey || s.Allows(release.Rolling) {
-		return v
+// AwaitsExpiredKey reports whether an item's replay would be refused for a key that has expired. Below feature level 4
+// a command does that for as long as the key's record is stored.
+func (s *Source) AwaitsExpiredKey(item *shardpb.Item, now present) bool {
+	if s.Allows(release.Rolling) || ledger.IsCreation(item) {
+		return false
 	}
-	holder := now.FindIdempotencyRecord(item.Write.Tenant, ReplayKey(item))
-	if holder == nil || !holder.Within(now.WholeState().KeysExpired) {
-		return v
-	}
-	if other := s.rulesOf(item).judge(s, item, now); other.Conflict != NoConflict {
-		return other
-	}
-	return v
+	asCommand := *s
+	asCommand.Rehearsing, asCommand.Applying = false, now.WholeState()
+	refused := asCommand.JudgeRetry(item, now).Conflict == ConflictKey
+	s.Check(asCommand.Err)
+	return refused && s.JudgeRetry(item, now).Conflict != ConflictKey
 }
 
 // isOtherUse reports whether an idempotency record is of a use of an item's key that neither repeats the item nor has taken the key
