@@ -6,6 +6,8 @@
 
 **Fix.** It closes its half too, or sends TLS's closing alert.
 
+`make schemathesis` also found a null `unix_ms` taken for none, which is refused. It had let any 400 pass on a dozen routes. `refusals.py` lists each cause that no schema can foresee, with the routes that may give it.
+
 **Cost.** None.
 
 **Test.** The contract's test of slow clients reads the refusal to its end.

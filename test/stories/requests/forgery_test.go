@@ -94,3 +94,15 @@ func TestATokenWhoseKeyWasLostIsReplacedByOneOfWhatTheTenantIsNow(t *testing.T) 
 		Equal(c, "what the secret of an earlier tenant is shown", c.Do(region, ofAnotherTenant).GetError().Token, "")
 	}
 }
+
+func TestALaterPageOfASnapshotIsNeverLost(t *testing.T) {
+	c := NewCluster(t, WithOneLog)
+	c.Create("acme", East)
+	token := c.Must(East, Put("acme", "a", "1", "")).GetCommit().Token
+	c.Converge()
+	leader, _ := c.LeaderOf(East, "acme")
+	lost := forge("acme", token, func(p *ownership.Position) { p.Offset, p.Incarnation = 1<<30, 7 })
+	cursor := pb.ListCursor{Key: "a", Moment: pb.Moment{Token: lost, Holder: leader.Name, Region: East}.String()}
+	list := &pb.ListRequest{Tenant: "acme", Snapshot: true, Cursor: cursor.String()}
+	c.Expect(pb.Code_CODE_TRIMMED, East, &pb.Request{Body: &pb.Request_List{List: list}})
+}

@@ -21,7 +21,7 @@ func (r *reader) inquire(j *job, s *shard.Shard, notLost func()) {
 	probe := probeOf(request)
 	heed := func(response *pb.Response) {
 		if response.GetError().GetCode() == pb.Code_CODE_LOST {
-			r.jobs.respond(j, response)
+			r.tellOfToken(j, response)
 		} else {
 			notLost()
 		}
@@ -76,7 +76,7 @@ func (r *reader) inquireKeyless(j *job, s *shard.Shard, notYet *pb.Response) {
 			if response.GetError().GetCode() != pb.Code_CODE_LOST {
 				response = notYet
 			}
-			r.jobs.respond(j, response)
+			r.tellOfToken(j, response)
 		})
 	case strange && r.hasWholeLog(s):
 		r.refuseLost(j, s)
@@ -99,10 +99,18 @@ func (r *reader) refuseLost(j *job, s *shard.Shard) {
 	}
 	request := j.GetRequest()
 	var refusal *pb.Error
-	r.reads.enqueue(reading{job: j, done: func() { r.jobs.refuse(j, refusal) }, read: func() int {
+	r.reads.enqueue(reading{job: j, done: func() { r.tellOfToken(j, refusal.Response()) }, read: func() int {
 		refusal = s.LostToken(request)
 		return 0
 	}})
+}
+
+// tellOfToken ends an inquiry. The token of a snapshot's later page is not its caller's, and may be of anybody's write.
+func (r *reader) tellOfToken(j *job, response *pb.Response) {
+	if response.GetError().GetCode() == pb.Code_CODE_LOST && j.GetRequest().Moment().Token != "" {
+		response = reads.MomentGone().Response()
+	}
+	r.jobs.respond(j, response)
 }
 
 // probeOf returns a read that asks only what became of another read's token or mark.

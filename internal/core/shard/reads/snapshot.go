@@ -85,7 +85,7 @@ func (r *Reading) atMoment(q snapshotAsked, read pageAt) *pb.Error {
 	_, reached, e := r.Admit(q.tenant, cmp.Or(token, q.after))
 	switch code := e.GetCode(); {
 	case token != "" && (code == pb.Code_CODE_STRANDED || code == pb.Code_CODE_LOST):
-		return momentGone() // The caller did not give that token, and may not have made its write.
+		return MomentGone() // The caller did not give that token, and may not have made its write.
 	case e != nil:
 		return e
 	case token == "":
@@ -94,7 +94,7 @@ func (r *Reading) atMoment(q snapshotAsked, read pageAt) *pb.Error {
 	if held := r.shard.Moments.borrow(r.momentOf(q, token)); held != nil {
 		defer r.shard.Moments.giveBack(held)
 		if held.row.Identity() != reached.Identity() || held.row.FirstEpoch != reached.FirstEpoch {
-			return momentGone()
+			return MomentGone()
 		}
 		more := read(held.store, held.row, q.moment)
 		if !more && q.inOrder && r.Err == nil {
@@ -107,13 +107,14 @@ func (r *Reading) atMoment(q snapshotAsked, read pageAt) *pb.Error {
 	defer store.Close()
 	shown := r.rowIn(store, q.tenant)
 	if p, _ := ownership.ParseToken(q.tenant, token); p.Origin != shown.LastOrigin || p.Offset != shown.LastOffset {
-		return momentGone()
+		return MomentGone()
 	}
 	read(store, shown, q.moment)
 	return nil
 }
 
-func momentGone() *pb.Error {
+// MomentGone refuses a later page of a snapshot that cannot be read on.
+func MomentGone() *pb.Error {
 	return pb.Errorf(pb.Code_CODE_TRIMMED,
 		"the tenant has been written or taken over since that moment, which is no longer held here; begin again without it")
 }
