@@ -15,6 +15,9 @@ import (
 // nothing is pinged, directly and by way of a third node. If only the second way is answered, the line's packets take it
 // until the first is answered again. The third node only passes bytes on: it keeps nothing, and decides nothing.
 //
+// The peer's packets come back that way for as long as those pings keep arriving. Nothing else makes a node go round, or
+// two could keep each other doing so.
+//
 // Pings take the lane of heartbeats, so a peer that is merely busy with callers answers them.
 
 const (
@@ -35,6 +38,14 @@ type detours struct {
 	// deliver takes a packet of the line that has come by a detour.
 	deliver func(from machine.Sender, packet []byte)
 	quiet   map[machine.Peer]*quietPeer
+	// pinged has the peers that have pinged this node by way of a third.
+	pinged map[machine.Peer]wayBack
+}
+
+// wayBack is the third node that a peer's last ping came by, and until when packets to that peer take it.
+type wayBack struct {
+	via   machine.Peer
+	until machine.Instant
 }
 
 // quietPeer is one that has not been heard directly since it was asked something. Its times count gaps, which do not
@@ -51,7 +62,10 @@ type quietPeer struct {
 
 // GoRoundCuts has the line reach a peer that it cannot hear by way of a third node. One line of a process may do so.
 func (l *Line[Q, A, PQ, PA]) GoRoundCuts(thirds Thirds) {
-	l.detours = &detours{m: l.m, thirds: thirds, deliver: l.take, quiet: map[machine.Peer]*quietPeer{}}
+	l.detours = &detours{
+		m: l.m, thirds: thirds, deliver: l.take,
+		quiet: map[machine.Peer]*quietPeer{}, pinged: map[machine.Peer]wayBack{},
+	}
 	machine.Receive(l.m, machine.TopicDetour, l.detours.receive)
 	machine.Receive(l.m, machine.TopicDetourPing, l.detours.receive)
 }
@@ -70,7 +84,7 @@ func (l *Line[Q, A, PQ, PA]) GoneRound() (names []string) {
 func (p *quietPeer) goneRound() bool { return p != nil && p.via != machine.Peer{} }
 
 // want notes that a peer should be heard soon.
-func (d *detours) want(peer machine.Peer) *quietPeer {
+func (d *detours) want(peer machine.Peer) {
 	p := d.quiet[peer]
 	if p == nil {
 		p = &quietPeer{}
@@ -78,7 +92,6 @@ func (d *detours) want(peer machine.Peer) *quietPeer {
 		d.m.After(pingGap, func() { d.watch(peer, p) })
 	}
 	p.wantedAt = p.gaps
-	return p
 }
 
 // heard notes a packet of the line that came directly. One direction may still be cut, so only a pong ends a detour.
@@ -100,7 +113,7 @@ func (d *detours) watch(peer machine.Peer, p *quietPeer) {
 		return
 	}
 	d.m.After(pingGap, func() { d.watch(peer, p) })
-	if p.gaps < quietGaps && !p.goneRound() {
+	if p.gaps < quietGaps {
 		return
 	}
 	thirds := d.thirds(peer)
@@ -123,11 +136,15 @@ func (d *detours) watch(peer machine.Peer, p *quietPeer) {
 
 // carry sends a packet of the line by its peer's detour, and reports whether there is one.
 func (d *detours) carry(to machine.Peer, packet []byte) bool {
-	p := d.quiet[to]
-	if p.goneRound() {
-		d.send(to, p.via, &callpb.Detour{Body: &callpb.Detour_Packet{Packet: packet}})
+	back, pinged := d.pinged[to]
+	via := back.via
+	if p := d.quiet[to]; p.goneRound() {
+		via = p.via
+	} else if !pinged || d.m.Now() >= back.until {
+		return false
 	}
-	return p.goneRound()
+	d.send(to, via, &callpb.Detour{Body: &callpb.Detour_Packet{Packet: packet}})
+	return true
 }
 
 // send sends a message by way of a third node, or directly if that is zero.
@@ -154,25 +171,27 @@ func (d *detours) receive(from machine.Sender, message *callpb.Detour) {
 		via = from.Peer
 		from.Address, from.Name, from.BootID = message.FromAddress, message.FromName, message.FromBootId
 	}
-	switch {
+	switch p := d.quiet[from.Peer]; {
 	case message.GetPing():
+		if via != (machine.Peer{}) {
+			d.pinged[from.Peer] = wayBack{via, d.m.Now().Add(quietGaps * pingGap)}
+		}
 		d.send(from.Peer, via, &callpb.Detour{Body: &callpb.Detour_Pong{Pong: true}})
 	case via == machine.Peer{}:
 		delete(d.quiet, from.Peer)
 	case message.GetPacket() != nil:
-		d.goRound(from, via) // Its answers must come back the same way.
 		d.deliver(from, message.GetPacket())
-	case d.quiet[from.Peer] != nil:
-		d.goRound(from, via)
+	case p != nil && p.gaps >= 2*quietGaps: // Otherwise it has been heard directly since that ping.
+		p.goRound(from.Name, via)
 	}
 }
 
-func (d *detours) goRound(to machine.Sender, via machine.Peer) {
-	p := d.want(to.Peer)
+func (p *quietPeer) goRound(name string, via machine.Peer) {
+	p.wantedAt = p.gaps
 	if !p.goneRound() {
 		p.viaSince = p.gaps
 	}
 	p.via = via
 	p.viaHeardAt = p.gaps
-	p.name = to.Name
+	p.name = name
 }

@@ -78,6 +78,33 @@ func TestACutBetweenCellsIsGoneRoundAndNamedUntilItHeals(t *testing.T) {
 	}
 }
 
+// With a packet always on its way, the two ends are never idle together.
+func TestADetourEndsUnderLoad(t *testing.T) {
+	c := NewShardApart(t)
+	leader, asked := c.ShardLeader(), Without(c.Seats(), []*Node{c.DirectoryLeader()})[0]
+	usual := c.Delay
+	c.Delay = func(from, to machine.Peer) time.Duration { return usual(from, to) + 2*time.Millisecond }
+	detoured := 0
+	c.Sent = func(_ machine.Sender, _ machine.Peer, topic machine.Topic, _ []byte) {
+		if topic == machine.TopicDetour {
+			detoured++
+		}
+	}
+	read := func(d time.Duration) {
+		for end := c.Now() + d; c.Now() < end; c.Run(2 * time.Millisecond) {
+			asked.Core.Submit("test", []*pb.Request{Get(c.TenantName, "a", "")}, func(*pb.Response) {})
+		}
+	}
+	c.Blocked = func(from, to machine.Peer) bool { return from == leader.Peer && to == asked.Peer }
+	read(2 * time.Second)
+	Equal(c.Cluster, "that it went round the cut", detoured > 0, true)
+	c.Heal()
+	read(time.Second)
+	detoured = 0
+	read(2 * time.Second)
+	Equal(c.Cluster, "the packets that still go round", detoured, 0)
+}
+
 func TestADetourOutlivesItsThirdNode(t *testing.T) {
 	c := NewShardApart(t)
 	leader, asked := c.ShardLeader(), Without(c.Seats(), []*Node{c.DirectoryLeader()})[0]
