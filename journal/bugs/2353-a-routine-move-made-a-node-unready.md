@@ -6,6 +6,9 @@
 
 **Fix.** Such a replica does not count while three other voters say that they are current. They can say so only once it is a learner, so for its first second a move to a ready node is taken to be routine.
 
+**That was only half of it,** as a run on real processes showed. `/readyz` also fails while a node sends clients to the other region, and an empty replica counted as catching up. The story had not looked at that.
+Such a replica no longer counts there either.
+
 **Cost.** A node that is given a repair says that it is ready for one more second.
 
 **Test.** `TestARoutineMoveMakesNoNodeUnready` and `TestANodeThatReplacesADeadOneIsUnready`.

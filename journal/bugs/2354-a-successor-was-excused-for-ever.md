@@ -9,5 +9,6 @@
 **Cost.** In a cell where whichever node leads is the slowest, leadership moves on after a minute. Once all three have been tried, it rests for 4 minutes, and four times as long after each further round.
 
 **Test.** `TestAnExcuseIsNeverRenewed`, `TestASuccessorThatHasKeptUpHasNoExcuse` and `TestASuccessorWhoseHostBecomesCrowdedGivesWayToo`. It was not run again on separate machines.
+On real processes a successor that we kept stopping gave way after 4.6 s, but so did 0.4.0's. Only a crowded host would show the difference.
 
 **Found by** a model, testing on real processes.

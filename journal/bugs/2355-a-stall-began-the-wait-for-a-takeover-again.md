@@ -10,6 +10,8 @@
 
 **Test.** `TestAStallOfTheSurvivorDoesNotBeginItsWaitAgain`, `TestAWitnessThatStallsHalfTheTimeStillVotes` and `TestAWitnessThatStallsHalfTheTimeHasNobodyTakenOverInACut`.
 
+On real processes, West took writes 4.0 s after East's death with the witness stalling, and 5.3 s after with itself stalling. 0.4.0 took none in 45 s in either case.
+
 A new leader of the survivor's directory still counts from its election.
 
 **Found by** a model, testing on real processes.

@@ -27,3 +27,11 @@ A second search went through the core's numeric constants, but for those of `sto
 | 1,024 entries, or 2 MiB, of backlog | It is read from the store, and paced | `TestRecoveryUnderLoad` |
 | Four times the memory for unsaved changes | Applying waits for checkpoints | `TestALeaderThatMakesNoProgressIsReplacedWithinTenSecondsAndNamed` |
 | The logs' retention, and an hour for idempotency keys | A rejoin becomes a re-seed; keys expire | Seeds with a past, and the stories with `TinyBudget` |
+
+## On real processes
+
+`make many-shards` ran 20 of the tests in `test/faults`, with their subtests, once with 96 shards and once with 384: kills, stalls, partitions, cuts, takeovers, rejoins, re-seeds, moves, the ledger and `recover`.
+They shared four cores with other work, and took 19 and 33 minutes. The tests of damage, full disks, two sites and torture were left out.
+
+Only `TestARollingRestart` failed, at both sizes, and the test was wrong. It demanded a node's last write as soon as the node was unready. Replicas that rest are proved less often, so that came 2 s after the cut, and a read may be 3 s old.
+It now demands the write 3 s after its acknowledgement.

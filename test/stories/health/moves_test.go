@@ -167,7 +167,7 @@ func slowlyReplace(c *Cluster, leaving *Node, how string) (unready []*Node) {
 	change(c, how, leaving)
 	for end := c.Now() + time.Minute; c.Now() < end && shortShards(c, leaving) > 0; c.Run(20 * time.Millisecond) {
 		for _, n := range Without(c.Nodes[East], []*Node{leaving}) {
-			if !n.Core.Ready() && !slices.Contains(unready, n) {
+			if (!n.Core.Ready() || n.Core.Avoided()) && !slices.Contains(unready, n) { // as /readyz judges
 				unready = append(unready, n)
 			}
 		}

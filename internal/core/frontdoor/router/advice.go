@@ -73,7 +73,9 @@ func (a *advice) showsNothing() (nothing bool) {
 func (a *advice) withholdsAsDeposed() bool {
 	deposed := a.lease.Standing().Deposed == a.region
 	for s := range a.mirror.Unsettled {
-		if account := s.ShardState(); (deposed || account.CatchingUp()) && (!account.Readable() || account.Regaining()) && !s.MovedAway() {
+		account := s.ShardState()
+		withholds := (deposed || account.CatchingUp()) && (!account.Readable() || account.Regaining())
+		if withholds && !s.MovedAway() && !s.Group.Spare() {
 			return true
 		}
 	}

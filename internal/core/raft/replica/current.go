@@ -110,6 +110,10 @@ func (pv *prover) needed() bool {
 	return !pv.verifier.unplaced() && (pv.placement != nil || !pv.verifier.outsider) && !pv.spare()
 }
 
+// Spare reports whether the replica is moving here from a node that still serves. Its state then says nothing of its
+// node or its region.
+func (g *Group) Spare() bool { return g.prover.spare() }
+
 // usualVoters is the fewest of which one can be stopped.
 const usualVoters = 3
 

@@ -25,7 +25,8 @@ const (
 
 func (k *lagProbes) catchingUp() bool {
 	a := k.shard.ShardState()
-	return k.returning || !a.Halted && (!a.Writable() || a.Regaining())
+	behind := k.returning || !a.Halted && (!a.Writable() || a.Regaining())
+	return behind && !k.shard.Group.Spare()
 }
 
 // followReturn keeps a replica catching up for longer than it withholds records. It may show them once it
@@ -33,7 +34,7 @@ func (k *lagProbes) catchingUp() bool {
 // If clients came back at that point, they would slow the rest and find their tokens ahead of the replica.
 func (k *lagProbes) followReturn(now machine.Instant) {
 	switch a := k.shard.ShardState(); {
-	case a.Halted || a.ForkOpen():
+	case a.Halted || a.ForkOpen() || k.shard.Group.Spare():
 		k.returning = false
 	case a.CatchingUp() || a.MayHaveShown > a.Inbox.End+shortBacklog:
 		k.returning = true
