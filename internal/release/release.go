@@ -46,6 +46,10 @@ const (
 	// Previous is the newest level of the release before this one.
 	Previous = Rolling
 
+	// OldestPeer is the level that another process's binary must know, whatever level the cluster works at. Replicas of
+	// release 0.3.0 condemn sound ones, and judge the ledger by other rules.
+	OldestPeer = Rolling
+
 	// OldestStored is the lowest level of a data folder that this binary opens. It first raises the folder to Oldest.
 	OldestStored = First
 )

@@ -43,7 +43,7 @@ func testWhatItStored(t *testing.T, e releases.Release) {
 		"dated takeover, killed":       {"--no-witness", (*site).takeOverByDate, (*site).killAndSwitch},
 		"dated and rejoined, rebooted": {"--no-witness", (*site).takeOverByDateAndRejoin, (*site).rebootAndSwitch},
 	} {
-		if e.Level >= release.Oldest && name == "new, one node first" {
+		if e.Level >= release.OldestPeer && name == "new, one node first" {
 			continue // Its nodes talk to this release's. upgrade_test.go rolls from the previous one.
 		}
 		t.Run(name, func(t *testing.T) {
@@ -231,7 +231,10 @@ func (s *site) switchOneNodeFirst() {
 	s.Must(s.Stop(node))
 	s.install(s.old)
 	s.start(node)
-	harness.Eventually(s.t, "the previous release refuses the folder", func() error {
+	harness.Eventually(s.t, "the earlier release goes on if it knows the folder's level, or else refuses it", func() error {
+		if s.founder.Level >= release.Oldest {
+			return s.Do(node, "GET", "/readyz", "").OK()
+		}
 		if log := s.LogTail(node, 5); s.Running(node) || !strings.Contains(log, "too new for release") {
 			return fmt.Errorf("its log ends with %s", log)
 		}

@@ -20,8 +20,9 @@ func VersionCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "version",
 		Short: "Show this binary's release, and the formats that it reads",
-		Long: `Two binaries can work in one cluster if both know the cluster's feature level. Each level has one wire
-format and one disk format. "homeport node list" shows what the nodes run.`,
+		Long: `Two binaries can work in one cluster if both know the cluster's feature level, and they share
+a wire format. Each level has one wire format and one disk format.
+"homeport node list" shows what the nodes run.`,
 		Example: "  homeport version",
 		Args:    cobra.NoArgs,
 	}
@@ -31,7 +32,8 @@ format and one disk format. "homeport node list" shows what the nodes run.`,
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		oldest, newest := release.Oldest, release.Newest
 		v := binaryVersion{release.Name, release.Commit(), [2]release.Level{oldest, newest},
-			[2]int{oldest.WireFormat(), newest.WireFormat()}, [2]int{oldest.DiskFormat(), newest.DiskFormat()}}
+			[2]int{release.OldestPeer.WireFormat(), newest.WireFormat()},
+			[2]int{oldest.DiskFormat(), newest.DiskFormat()}}
 		t := session.NewTerminal(command, *asJSON)
 		t.Result(v, "release         %s\ncommit          %s\nfeature levels  %s\nwire formats    %s\ndisk formats    %s", v.Release, v.Commit,
 			release.Range(oldest, newest), release.Range(v.WireFormats[0], v.WireFormats[1]),

@@ -5,12 +5,10 @@ import (
 	"testing"
 	"time"
 
-	"tidewell.dev/homeport/internal/core/raft/replica"
 	"tidewell.dev/homeport/internal/core/shard/keyspace"
 	"tidewell.dev/homeport/internal/core/shard/rules"
 	"tidewell.dev/homeport/internal/core/shard/schema"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
-	"tidewell.dev/homeport/internal/release"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
@@ -146,27 +144,5 @@ func TestAWriteStrandedApartFromItsCreationDoesNotEnterANamesake(t *testing.T) {
 	})
 	if !visited || !west.rowOf("newco").Exists() {
 		t.Fatal("the name has not had two tenants")
-	}
-}
-
-type effectsSpy struct {
-	*Shard
-	wasUnsure *bool
-}
-
-func (s effectsSpy) TakeEffects() replica.Effects {
-	effects := s.Shard.TakeEffects()
-	*s.wasUnsure = *s.wasUnsure || effects.Unsure
-	return effects
-}
-
-func TestAPurgeThatTheThirdReleaseCountsOtherwiseIsCompared(t *testing.T) {
-	for level, want := range map[release.Level]bool{release.Identities: true, release.Rolling: false} {
-		east, west := peerShardsAt(t, level)
-		east.condemnAcme()
-		finishPurges(east, west)
-		if east.wasUnsure != want || west.wasUnsure != want {
-			t.Errorf("at level %d, the regions were unsure: %v, %v", level, east.wasUnsure, west.wasUnsure)
-		}
 	}
 }

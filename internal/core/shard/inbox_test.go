@@ -22,9 +22,8 @@ import (
 
 // lone is a shard of one replica, with no mirror to keep from it what it must refuse by itself.
 type lone struct {
-	wasUnsure bool // of some entry's effects
-	disk      *memfs.FS
-	cache     kernelCache
+	disk  *memfs.FS
+	cache kernelCache
 	*Shard
 	t     testing.TB
 	world *sim.World
@@ -56,7 +55,7 @@ func startLoneAt(t testing.TB, region pb.Region, memoryBytes int64, level releas
 			l.Shard = New(m, g, unobserved{}, &compression.Library{}, &cache.TenantMemory{})
 			l.TrialBytes = 16 << 20
 			l.ClusterLevel = func() release.Level { return level }
-			return effectsSpy{l.Shard, &l.wasUnsure}
+			return l.Shard
 		},
 	})
 	if err != nil {

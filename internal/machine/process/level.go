@@ -18,9 +18,9 @@ func (t *transport) RequireLevel(level release.Level) { t.level.Store(uint32(lev
 // be upgraded before or after the level rises.
 func (t *transport) neededFormat(of machine.Site) int {
 	if of == machine.Witness {
-		return release.Oldest.WireFormat()
+		return release.OldestPeer.WireFormat()
 	}
-	return max(release.Oldest, release.Level(t.level.Load())).WireFormat()
+	return max(release.OldestPeer, release.Level(t.level.Load())).WireFormat()
 }
 
 // Mismatches describes the peers that were lately refused, or that refused this process, for their release. Safe from any goroutine.

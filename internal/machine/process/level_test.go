@@ -44,3 +44,24 @@ func TestAnOlderBinaryIsAdmittedOnlyUntilTheLevelRises(t *testing.T) {
 		t.Error("a connection from before the level rose still delivers messages")
 	}
 }
+
+func TestTheThirdReleaseIsRefusedAtEveryLevel(t *testing.T) {
+	a := start(t, "east-0", machine.East)
+	a.RequireLevel(release.Identities)
+	for newest, refused := range map[release.Level]bool{release.Identities: true, release.Rolling: false} {
+		for _, site := range []machine.Site{machine.East, machine.West, machine.Witness} {
+			other := a.hello(machine.East)
+			other.Name, other.Site, other.ToSite = "other", site, machine.East
+			other.Version, other.Newest = release.Identities.WireFormat(), newest.WireFormat()
+			socket, err := net.Dial("tcp", a.self.Address)
+			must(t, err)
+			t.Cleanup(func() { _ = socket.Close() })
+			must(t, writeHello(socket, other))
+			answer, err := readHello(socket)
+			must(t, err)
+			if strings.HasSuffix(answer.Refusal, "Upgrade other") != refused || !refused && answer.Refusal != "" {
+				t.Errorf("a binary of level %d in %v was told %q", newest, site, answer.Refusal)
+			}
+		}
+	}
+}

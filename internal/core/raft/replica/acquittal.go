@@ -29,7 +29,7 @@ func likenessOf(a, b *replicapb.Comparison) likeness {
 		return unknownState
 	}
 	undamaged := a.Keys != 0 && b.Keys != 0
-	damagedAlike := a.Adopts && b.Adopts && a.DamagedKeys == b.DamagedKeys
+	damagedAlike := a.DamagedKeys == b.DamagedKeys
 	logsDiffer := a.Logs != 0 && b.Logs != 0 && a.Logs != b.Logs
 	switch {
 	case logsDiffer && a.Running != b.Running:
@@ -77,40 +77,23 @@ func (s *sequel) add(entries []effectsAt) {
 	}
 }
 
-// precedence orders the replicas whose checksums might be adopted.
-func precedence(part *replicapb.Comparison) (rank int) {
-	if !part.Adopts {
-		rank += 2
-	}
-	if part.Proposed {
-		rank++
-	}
-	return rank
-}
-
-// adoptChecksum runs once a tick after a comparison. Of the voters with this replica's state, it goes by the first of
-// those with the highest precedence.
+// adoptChecksum runs once a tick after a comparison. Of the voters with this replica's state, it goes by the proposer,
+// or else by the first.
 func (ck *checker) adoptChecksum() {
 	s, own := ck.sequel, ck.compared
 	if s == nil {
 		return
 	}
 	var model *replicapb.Comparison
-	allAlike := true
 	for _, node := range ck.membership().GetVoters() {
 		standing, _ := ck.prover.standingOf(node)
 		part := ck.partIn(standing)
 		if part.GetScanning() && ck.host.Up(node) {
 			s.keepUntil = ck.host.now + joinWait
 		}
-		if likenessOf(own, part) != sameKeys {
-			allAlike = false
-		} else if model == nil || precedence(part) > precedence(model) {
+		if likenessOf(own, part) == sameKeys && (model == nil || part.Proposed) {
 			model = part
 		}
-	}
-	if allAlike && ck.unsureAt <= s.from.index {
-		ck.unsureAt = 0
 	}
 	switch {
 	case ck.host.now > s.keepUntil:

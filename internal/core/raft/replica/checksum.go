@@ -37,8 +37,6 @@ type Effects struct {
 	// Counted begins the running checksum. It is false for an entry of release 0.2.0 or earlier, since some replicas
 	// have those in a checkpoint.
 	Counted bool
-	// Unsure says that a sound replica of release 0.3.0 may get another checksum for the entry.
-	Unsure bool
 }
 
 // after returns the running checksum that follows one.
@@ -102,11 +100,6 @@ func (c *checksums) extend(running uint64, entries []effectsAt) uint64 {
 func (ck *checker) count(j *applyJob) {
 	j.applied.Checksum = ck.extend(ck.applied.Checksum, j.effects)
 	ck.sequel.add(j.effects)
-	for _, e := range j.effects {
-		if e.Unsure {
-			ck.unsureAt = e.index
-		}
-	}
 }
 
 // followChecksums compares a follower's with its leader's latest, and with the one that it has been catching up to.

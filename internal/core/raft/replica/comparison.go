@@ -93,7 +93,7 @@ func (ck *checker) outcome() (found Compared, ended bool) {
 // compareIfWanted repeats a comparison unasked only if it may end otherwise than the last one did: every voter is up,
 // or one has missed the last, or could not read all its keys then.
 func (ck *checker) compareIfWanted() {
-	wanted, allUp := ck.wantsComparison() || ck.unsureAt != 0, true
+	wanted, allUp := ck.wantsComparison(), true
 	missed, unread := false, wasUnread(ck.compared)
 	for _, node := range ck.membership().GetVoters() {
 		if node != ck.host.name {

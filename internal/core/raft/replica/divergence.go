@@ -38,9 +38,6 @@ type checker struct {
 	compared *replicapb.Comparison
 	scan     *keyScan
 	sequel   *sequel // or nil
-	// unsureAt is the last entry whose effects were unsure, until all voters are found alike after it. See
-	// third_release.go.
-	unsureAt uint64
 	// stateDiffers says that the last comparison found a voter with another state.
 	stateDiffers bool
 	// keysDiffer says that its keys were last found not to be its leader's.
@@ -160,7 +157,7 @@ func (ck *checker) tendChecks() {
 		ck.stateDiffers = ck.stateDiffers || likenessOf(ck.compared, theirs) == otherState
 		judged := reconciled(ck.compared, theirs)
 		scanned = append(scanned, judged)
-		if judged == nil && theirs.GetAdopts() {
+		if judged == nil {
 			// A running checksum that is yet to be confirmed may silence a replica, though not condemn it.
 			judged = theirs
 		}

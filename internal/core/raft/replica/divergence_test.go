@@ -18,15 +18,14 @@ type summedList struct {
 	*list
 	misapplied, different uint64
 	miscounted            uint64
-	unsure                bool
 	logs                  uint64
 	beforeScan            func()
 }
 
 func (l *summedList) TakeEffects() Effects {
-	effects := Effects{Checksum: l.misapplied + l.miscounted, Counted: true, Unsure: l.unsure}
+	effects := Effects{Checksum: l.misapplied + l.miscounted, Counted: true}
 	l.different += l.misapplied
-	l.misapplied, l.miscounted, l.unsure = 0, 0, false
+	l.misapplied, l.miscounted = 0, 0
 	return effects
 }
 
@@ -283,7 +282,7 @@ func everyComparison(yield func([]*replicapb.Comparison) bool) {
 		var parts []*replicapb.Comparison
 		for i := range 3 {
 			parts = append(parts, &replicapb.Comparison{
-				Running: pick(3), Keys: pick(3), Proposed: i == 0, Agreed: i != 0 && pick(2) == 1, Adopts: true,
+				Running: pick(3), Keys: pick(3), Proposed: i == 0, Agreed: i != 0 && pick(2) == 1,
 			})
 		}
 		if !yield(parts) {
@@ -292,20 +291,13 @@ func everyComparison(yield func([]*replicapb.Comparison) bool) {
 	}
 }
 
-// condemnedAmong counts those that find themselves diverged. A part that does not adopt is of release 0.3.0, which has
-// the same hasDiverged, and gives it the parts as they come.
+// condemnedAmong counts those that find themselves diverged.
 func condemnedAmong(parts []*replicapb.Comparison) (condemned int) {
 	for _, own := range parts {
 		var others []*replicapb.Comparison
 		for _, other := range parts {
-			switch {
-			case other == own:
-			case own.Adopts:
+			if other != own {
 				others = append(others, reconciled(own, other))
-			case other.Adopts:
-				others = append(others, partForThirdRelease(own, other))
-			default:
-				others = append(others, other)
 			}
 		}
 		if hasDiverged(own, others) {
@@ -330,45 +322,6 @@ func TestAComparisonCondemnsSomeThatDifferAndNeverAll(t *testing.T) {
 		if condemned := condemnedAmong(parts); condemned == 3 || same != (condemned == 0) {
 			t.Fatalf("%d of these have diverged: %v", condemned, parts)
 		}
-	}
-}
-
-func TestTheThirdReleaseCondemnsNoSoundReplicaBesideThisOne(t *testing.T) {
-	for sound := range everyComparison {
-		for choice := range 8 * 8 {
-			var parts []*replicapb.Comparison
-			var ofThirdRelease []uint64
-			for i, part := range sound {
-				part = part.CloneVT()
-				part.Adopts = choice>>i&1 == 0
-				if !part.Adopts {
-					ofThirdRelease = append(ofThirdRelease, part.Running)
-				}
-				if choice>>(3+i)&1 == 1 {
-					part.Keys, part.Scanning = 0, true
-				}
-				parts = append(parts, part)
-			}
-			same := sound[0].Keys == sound[1].Keys && sound[0].Keys == sound[2].Keys
-			// Nothing can keep two replicas of that release from condemning each other.
-			peaceful := len(slices.Compact(ofThirdRelease)) <= 1
-			if condemned := condemnedAmong(parts); condemned == 3 || same && peaceful && condemned != 0 {
-				t.Fatalf("%d of these have diverged: %v", condemned, parts)
-			}
-		}
-	}
-}
-
-func TestALeaderComparesAfterAnEntryThatTheThirdReleaseMayMiscount(t *testing.T) {
-	c := compared(t)
-	leader := c.summed("a")
-	leader.unsure = true
-	c.write(1)
-	c.Run(5 * time.Second)
-	first := leader.group.checker.compared.GetNonce()
-	c.Run(time.Minute)
-	if last := leader.group.checker.compared.GetNonce(); first == 0 || last != first {
-		t.Fatalf("want one comparison, and it had %x and then %x", first, last)
 	}
 }
 

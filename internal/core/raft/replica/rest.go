@@ -74,7 +74,7 @@ func (g *Group) atEase() bool {
 		!g.verifier.unplaced() && g.Current(g.host.m.Now().Add(leastCurrentAtRest)) && !g.elector.fitness.lagging &&
 		!g.busy()
 	mends := progress.Busy || progress.Damaged > 0 || g.repairer.mayNeedItsLog() || len(g.log.head.Kept) > 0 || g.rescues()
-	compares := ck.wantsComparison() || ck.needed || ck.unsureAt != 0 || ck.compared.GetScanning() ||
+	compares := ck.wantsComparison() || ck.needed || ck.compared.GetScanning() ||
 		g.lead != nil && (g.lead.comparisons.running || len(g.lead.comparisons.later) > 0)
 	behind := func(node string) bool { return node != g.host.name && g.host.Up(node) && !g.prover.knownCurrent(node) }
 	return serves && !mends && !compares && !slices.ContainsFunc(g.membership().GetVoters(), behind) &&

@@ -66,7 +66,6 @@ func (p *peer) tellStandings(heartbeat *replicapb.NodeHeartbeat) {
 		}
 		if s != nil {
 			s.Missing = g.prover.missingVoters(p.Name)
-			g.checker.tellThirdRelease(s, p.Name)
 			heartbeat.Standings = append(heartbeat.Standings, s)
 		} else if heartbeat.LeavesOutResting && !g.seat.Resting() {
 			heartbeat.Withdrawn = append(heartbeat.Withdrawn, uint32(g.id))
@@ -103,7 +102,6 @@ func (p *peer) hearStandings(heartbeat *replicapb.NodeHeartbeat) {
 		}
 	}
 	for _, s := range heartbeat.Standings {
-		hearThirdRelease(s)
 		if g := h.groups[GroupID(s.Group)]; g != nil {
 			g.prover.keepStanding(heardStanding{s, p, all.heartbeats, machine.Instant(heartbeat.Echo)})
 			g.prover.proveCurrent()

@@ -8,7 +8,6 @@ import (
 	"tidewell.dev/homeport/internal/core/shard/schema"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 	"tidewell.dev/homeport/internal/core/storage/engine"
-	"tidewell.dev/homeport/internal/release"
 )
 
 // idempotencyRecordKey returns what a write's idempotency record is kept under: its idempotency key, unless another write has that.
@@ -50,9 +49,8 @@ func (c *Change) keepIdempotencyRecord(tenant, key string, r keyspace.Idempotenc
 }
 
 // DropIdempotencyRecord deletes only what is there. The running checksum counts each deletion, and replicas differ in
-// what their filters let through. Release 0.3.0 deleted wherever its filter did.
+// what their filters let through.
 func (c *Change) DropIdempotencyRecord(tenant, key string) {
-	c.Effects.Unsure = !c.Allows(release.Rolling)
 	h := keyspace.HashKey(tenant, key)
 	for generation := range c.BloomFilter.GenerationsWith(h, c.State) {
 		if under := c.IdempotencyRecord(generation, h); c.isStored(under) {

@@ -9,7 +9,6 @@ import (
 	"tidewell.dev/homeport/internal/core/shard/schema"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 	"tidewell.dev/homeport/internal/core/storage/compression"
-	"tidewell.dev/homeport/internal/release"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
@@ -58,7 +57,6 @@ func (purgeKind) enact(c *Change, l *ledgerWriter, origin pb.Region, offset uint
 	*c.Edit(name) = keyspace.Row{}
 	c.HandoverBytes -= HandoverBytes(name)
 	c.Purged = true
-	c.Effects.Unsure = !c.Allows(release.Rolling) // Release 0.3.0 has fewer tables, and so counts fewer deletions.
 	for t := range schema.OfTenants {
 		if !slices.Contains(sparedByPurge, t) {
 			c.dropWithNotes(c.purgedPart(t, e))

@@ -1627,14 +1627,11 @@ type Standing struct {
 	Checksum     uint64 `protobuf:"fixed64,13,opt,name=checksum,proto3" json:"checksum,omitempty"`
 	AppliedIndex uint64 `protobuf:"varint,9,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
 	// See divergence.go.
-	Comparison *Comparison `protobuf:"bytes,14,opt,name=comparison,proto3" json:"comparison,omitempty"`
-	// What release 0.3.0 has in place of checksum and comparison. See third_release.go.
-	ThirdReleaseChecksum   uint64      `protobuf:"fixed64,8,opt,name=third_release_checksum,json=thirdReleaseChecksum,proto3" json:"third_release_checksum,omitempty"`
-	ThirdReleaseComparison *Comparison `protobuf:"bytes,10,opt,name=third_release_comparison,json=thirdReleaseComparison,proto3" json:"third_release_comparison,omitempty"`
-	WantsComparison        bool        `protobuf:"varint,11,opt,name=wants_comparison,json=wantsComparison,proto3" json:"wants_comparison,omitempty"`
-	Diverged               bool        `protobuf:"varint,12,opt,name=diverged,proto3" json:"diverged,omitempty"`
-	unknownFields          protoimpl.UnknownFields
-	sizeCache              protoimpl.SizeCache
+	Comparison      *Comparison `protobuf:"bytes,14,opt,name=comparison,proto3" json:"comparison,omitempty"`
+	WantsComparison bool        `protobuf:"varint,11,opt,name=wants_comparison,json=wantsComparison,proto3" json:"wants_comparison,omitempty"`
+	Diverged        bool        `protobuf:"varint,12,opt,name=diverged,proto3" json:"diverged,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Standing) Reset() {
@@ -1737,20 +1734,6 @@ func (x *Standing) GetComparison() *Comparison {
 	return nil
 }
 
-func (x *Standing) GetThirdReleaseChecksum() uint64 {
-	if x != nil {
-		return x.ThirdReleaseChecksum
-	}
-	return 0
-}
-
-func (x *Standing) GetThirdReleaseComparison() *Comparison {
-	if x != nil {
-		return x.ThirdReleaseComparison
-	}
-	return nil
-}
-
 func (x *Standing) GetWantsComparison() bool {
 	if x != nil {
 		return x.WantsComparison
@@ -1783,7 +1766,7 @@ type Comparison struct {
 	DamagedKeys uint64 `protobuf:"fixed64,8,opt,name=damaged_keys,json=damagedKeys,proto3" json:"damaged_keys,omitempty"`
 	// A checksum of the state machine's own logs, which keys leaves out. Zero if they could not be read.
 	Logs uint64 `protobuf:"fixed64,9,opt,name=logs,proto3" json:"logs,omitempty"`
-	// It can take another replica's running checksum. One of release 0.3.0 cannot.
+	// Always set. Release 0.4.0 would otherwise take the replica for one of 0.3.0.
 	Adopts        bool `protobuf:"varint,10,opt,name=adopts,proto3" json:"adopts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -3456,7 +3439,7 @@ const file_internal_core_raft_replica_replicapb_replica_proto_rawDesc = "" +
 	"\aaddress\x18\x05 \x01(\tR\aaddress\"S\n" +
 	"\x05Disks\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12.\n" +
-	"\x06latest\x18\x02 \x03(\v2\x16.homeport.replica.DiskR\x06latest\"\xa4\x04\n" +
+	"\x06latest\x18\x02 \x03(\v2\x16.homeport.replica.DiskR\x06latest\"\xa2\x03\n" +
 	"\bStanding\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12/\n" +
 	"\x13recovery_generation\x18\x02 \x01(\x04R\x12recoveryGeneration\x12\x12\n" +
@@ -3470,12 +3453,10 @@ const file_internal_core_raft_replica_replicapb_replica_proto_rawDesc = "" +
 	"\rapplied_index\x18\t \x01(\x04R\fappliedIndex\x12<\n" +
 	"\n" +
 	"comparison\x18\x0e \x01(\v2\x1c.homeport.replica.ComparisonR\n" +
-	"comparison\x124\n" +
-	"\x16third_release_checksum\x18\b \x01(\x06R\x14thirdReleaseChecksum\x12V\n" +
-	"\x18third_release_comparison\x18\n" +
-	" \x01(\v2\x1c.homeport.replica.ComparisonR\x16thirdReleaseComparison\x12)\n" +
+	"comparison\x12)\n" +
 	"\x10wants_comparison\x18\v \x01(\bR\x0fwantsComparison\x12\x1a\n" +
-	"\bdiverged\x18\f \x01(\bR\bdiverged\"\x8e\x02\n" +
+	"\bdiverged\x18\f \x01(\bR\bdivergedJ\x04\b\b\x10\tJ\x04\b\n" +
+	"\x10\v\"\x8e\x02\n" +
 	"\n" +
 	"Comparison\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x18\n" +
@@ -3694,28 +3675,27 @@ var file_internal_core_raft_replica_replicapb_replica_proto_depIdxs = []int32{
 	11, // 19: homeport.replica.NodeHeartbeat.waits:type_name -> homeport.replica.Waits
 	13, // 20: homeport.replica.Disks.latest:type_name -> homeport.replica.Disk
 	16, // 21: homeport.replica.Standing.comparison:type_name -> homeport.replica.Comparison
-	16, // 22: homeport.replica.Standing.third_release_comparison:type_name -> homeport.replica.Comparison
-	21, // 23: homeport.replica.Transfer.offer:type_name -> homeport.replica.Offer
-	22, // 24: homeport.replica.Transfer.chunk:type_name -> homeport.replica.Chunk
-	23, // 25: homeport.replica.Transfer.reply:type_name -> homeport.replica.Reply
-	8,  // 26: homeport.replica.Offer.recovery_generation:type_name -> homeport.replica.RecoveryGeneration
-	3,  // 27: homeport.replica.Offer.applied:type_name -> homeport.replica.Applied
-	28, // 28: homeport.replica.Chunk.damaged:type_name -> homeport.replica.Wanted
-	1,  // 29: homeport.replica.Reply.verdict:type_name -> homeport.replica.Reply.Verdict
-	28, // 30: homeport.replica.RepairRequest.values:type_name -> homeport.replica.Wanted
-	27, // 31: homeport.replica.RepairRequest.voidable:type_name -> homeport.replica.ProposalID
-	25, // 32: homeport.replica.RepairRequest.piece:type_name -> homeport.replica.PieceRequest
-	27, // 33: homeport.replica.RepairReply.voidable:type_name -> homeport.replica.ProposalID
-	3,  // 34: homeport.replica.RepairReply.saved:type_name -> homeport.replica.Applied
-	26, // 35: homeport.replica.RepairReply.piece:type_name -> homeport.replica.Piece
-	31, // 36: homeport.replica.GapRequest.given_up:type_name -> homeport.replica.GivenUp
-	5,  // 37: homeport.replica.GivenUp.entry:type_name -> homeport.replica.Position
-	4,  // 38: homeport.replica.GivenUp.source:type_name -> homeport.replica.Source
-	39, // [39:39] is the sub-list for method output_type
-	39, // [39:39] is the sub-list for method input_type
-	39, // [39:39] is the sub-list for extension type_name
-	39, // [39:39] is the sub-list for extension extendee
-	0,  // [0:39] is the sub-list for field type_name
+	21, // 22: homeport.replica.Transfer.offer:type_name -> homeport.replica.Offer
+	22, // 23: homeport.replica.Transfer.chunk:type_name -> homeport.replica.Chunk
+	23, // 24: homeport.replica.Transfer.reply:type_name -> homeport.replica.Reply
+	8,  // 25: homeport.replica.Offer.recovery_generation:type_name -> homeport.replica.RecoveryGeneration
+	3,  // 26: homeport.replica.Offer.applied:type_name -> homeport.replica.Applied
+	28, // 27: homeport.replica.Chunk.damaged:type_name -> homeport.replica.Wanted
+	1,  // 28: homeport.replica.Reply.verdict:type_name -> homeport.replica.Reply.Verdict
+	28, // 29: homeport.replica.RepairRequest.values:type_name -> homeport.replica.Wanted
+	27, // 30: homeport.replica.RepairRequest.voidable:type_name -> homeport.replica.ProposalID
+	25, // 31: homeport.replica.RepairRequest.piece:type_name -> homeport.replica.PieceRequest
+	27, // 32: homeport.replica.RepairReply.voidable:type_name -> homeport.replica.ProposalID
+	3,  // 33: homeport.replica.RepairReply.saved:type_name -> homeport.replica.Applied
+	26, // 34: homeport.replica.RepairReply.piece:type_name -> homeport.replica.Piece
+	31, // 35: homeport.replica.GapRequest.given_up:type_name -> homeport.replica.GivenUp
+	5,  // 36: homeport.replica.GivenUp.entry:type_name -> homeport.replica.Position
+	4,  // 37: homeport.replica.GivenUp.source:type_name -> homeport.replica.Source
+	38, // [38:38] is the sub-list for method output_type
+	38, // [38:38] is the sub-list for method input_type
+	38, // [38:38] is the sub-list for extension type_name
+	38, // [38:38] is the sub-list for extension extendee
+	0,  // [0:38] is the sub-list for field type_name
 }
 
 func init() { file_internal_core_raft_replica_replicapb_replica_proto_init() }

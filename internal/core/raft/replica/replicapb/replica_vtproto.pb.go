@@ -494,8 +494,6 @@ func (m *Standing) CloneVT() *Standing {
 	r.Checksum = m.Checksum
 	r.AppliedIndex = m.AppliedIndex
 	r.Comparison = m.Comparison.CloneVT()
-	r.ThirdReleaseChecksum = m.ThirdReleaseChecksum
-	r.ThirdReleaseComparison = m.ThirdReleaseComparison.CloneVT()
 	r.WantsComparison = m.WantsComparison
 	r.Diverged = m.Diverged
 	if rhs := m.Missing; rhs != nil {
@@ -2629,26 +2627,10 @@ func (m *Standing) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x58
 	}
-	if m.ThirdReleaseComparison != nil {
-		size, err := m.ThirdReleaseComparison.MarshalToSizedBufferVT(dAtA[:i])
-		if err != nil {
-			return 0, err
-		}
-		i -= size
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-		i--
-		dAtA[i] = 0x52
-	}
 	if m.AppliedIndex != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AppliedIndex))
 		i--
 		dAtA[i] = 0x48
-	}
-	if m.ThirdReleaseChecksum != 0 {
-		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ThirdReleaseChecksum))
-		i--
-		dAtA[i] = 0x41
 	}
 	if m.RestartId != 0 {
 		i -= 8
@@ -4713,15 +4695,8 @@ func (m *Standing) SizeVT() (n int) {
 	if m.RestartId != 0 {
 		n += 9
 	}
-	if m.ThirdReleaseChecksum != 0 {
-		n += 9
-	}
 	if m.AppliedIndex != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.AppliedIndex))
-	}
-	if m.ThirdReleaseComparison != nil {
-		l = m.ThirdReleaseComparison.SizeVT()
-		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.WantsComparison {
 		n += 2
@@ -9212,16 +9187,6 @@ func (m *Standing) UnmarshalVT(dAtA []byte) error {
 			}
 			m.RestartId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
-		case 8:
-			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ThirdReleaseChecksum", wireType)
-			}
-			m.ThirdReleaseChecksum = 0
-			if (iNdEx + 8) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.ThirdReleaseChecksum = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-			iNdEx += 8
 		case 9:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field AppliedIndex", wireType)
@@ -9241,42 +9206,6 @@ func (m *Standing) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 10:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ThirdReleaseComparison", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			if m.ThirdReleaseComparison == nil {
-				m.ThirdReleaseComparison = &Comparison{}
-			}
-			if err := m.ThirdReleaseComparison.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-				return err
-			}
-			iNdEx = postIndex
 		case 11:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field WantsComparison", wireType)
