@@ -10,7 +10,7 @@ A comparison in which a replica could not read everything is repeated even while
 
 **Cost.** A field in the heartbeats of a damaged replica. After the upgrade, a replica whose damage no other shares is silent until it is mended and compared again.
 
-**What remains.** A sum that leaves values out condemns nobody. While a value is lost everywhere, an odd replica is therefore silent, and is not rebuilt.
+**What it left.** A sum that left values out condemned nobody. [2701](2701-a-lost-value-hid-an-odd-replica.md) ended that.
 
 **Tests.** `TestAScanThatIsGivenUpBacksNobody` and `TestAScanThatMeetsDamageBacksOnlyAReplicaLikeItsOwn`.
 

@@ -22,21 +22,30 @@ const (
 // keysRead returns the checksum of all that a scan could read, or zero if it has not reached the last key.
 func keysRead(part *replicapb.Comparison) uint64 { return cmp.Or(part.GetKeys(), part.GetSoundKeys()) }
 
+// keysBeside returns what gives each part's checksum of its keys, or zero if that cannot be set beside the judge's.
+// Scans that left out the same values can be, so a value that is lost everywhere hides no other difference.
+func keysBeside(judge *replicapb.Comparison) func(*replicapb.Comparison) uint64 {
+	return func(part *replicapb.Comparison) uint64 {
+		if part.GetDamagedKeys() != judge.GetDamagedKeys() {
+			return 0
+		}
+		return keysRead(part)
+	}
+}
+
 // likenessOf takes nil for a voter that has not taken part. Logs count only if the running checksums differ too, since
 // sound replicas of release 0.2.0 logged some entries differently.
 func likenessOf(a, b *replicapb.Comparison) likeness {
 	if keysRead(a) == 0 || keysRead(b) == 0 {
 		return unknownState
 	}
-	undamaged := a.Keys != 0 && b.Keys != 0
-	damagedAlike := a.DamagedKeys == b.DamagedKeys
 	logsDiffer := a.Logs != 0 && b.Logs != 0 && a.Logs != b.Logs
 	switch {
 	case logsDiffer && a.Running != b.Running:
 		return otherState
 	case keysRead(a) == keysRead(b):
 		return sameKeys
-	case undamaged || damagedAlike:
+	case keysBeside(a)(b) != 0:
 		return otherState
 	default:
 		return unknownState

@@ -103,8 +103,9 @@ func (ck *checker) followLeader() {
 	}
 	leader, _ := ck.prover.standingOf(ck.leader.Name)
 	ck.needed = leader.GetWantsComparison() && ck.partIn(leader) == nil
-	if theirs := ck.partIn(leader); theirs.GetKeys() != 0 && ck.compared.Keys != 0 {
-		ck.keysDiffer = theirs.Keys != ck.compared.Keys
+	own, theirs := keysRead(ck.compared), keysBeside(ck.compared)(ck.partIn(leader))
+	if own != 0 && theirs != 0 {
+		ck.keysDiffer = theirs != own
 	}
 	ck.followChecksums(leader)
 	if ck.disputed() {
@@ -203,7 +204,7 @@ func isContradicted(own *replicapb.Comparison, others []*replicapb.Comparison) b
 		}
 		return alone
 	}
-	return aloneBy((*replicapb.Comparison).GetRunning) || aloneBy((*replicapb.Comparison).GetKeys)
+	return aloneBy((*replicapb.Comparison).GetRunning) || aloneBy(keysBeside(own))
 }
 
 // isBacked reports whether another voter was found to be like a replica. Values that are damaged on both are left out,
@@ -220,7 +221,7 @@ func alike(a, b *replicapb.Comparison) bool {
 
 // hasDiverged applies the rules above. It is given each voter's part as reconciled returns it.
 func hasDiverged(own *replicapb.Comparison, others []*replicapb.Comparison) bool {
-	checksum := (*replicapb.Comparison).GetKeys
+	checksum := keysBeside(own)
 	for _, other := range others {
 		switch {
 		case other == nil || other.Running == own.Running:

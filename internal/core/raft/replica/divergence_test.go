@@ -33,7 +33,12 @@ func (l *summedList) ChecksumOfLogs() func(key, value []byte) (uint64, bool) {
 	return func(_, _ []byte) (uint64, bool) { return l.logs, true }
 }
 
-func (l *summedList) ChecksumOf(_, value []byte) uint64 { return xxh3.Hash(value) + l.different }
+func (l *summedList) ChecksumOf(key, value []byte) uint64 {
+	if value == nil { // It is damaged.
+		return xxh3.Hash(key)
+	}
+	return xxh3.Hash(value) + l.different
+}
 
 // Loaded follows a snapshot, which brings the leader's state.
 func (l *summedList) Loaded() {
@@ -452,6 +457,20 @@ func TestAScanThatMeetsDamageBacksOnlyAReplicaLikeItsOwn(t *testing.T) {
 			c := withoutC(t)
 			c.summed("a").different = 1
 			c.wantSilence("a", 20*time.Second)
+		})
+	}
+}
+
+func TestAReplicaThatDiffersIsFoundThoughAValueIsLost(t *testing.T) {
+	for _, odd := range []string{"a", "b", "c"} {
+		t.Run(odd, func(t *testing.T) {
+			c := upgradedWithDamage(t, "a", "b", "c")
+			c.await("their answers", 20*time.Second, func() bool { return c.answers("a") && c.answers("b") && c.answers("c") })
+			c.summed(odd).different = 1
+			c.leader(0).group.Compare(func(Compared, error) {})
+			c.await("its silence", 20*time.Second, func() bool { return !c.answers(odd) })
+			c.await("its rebuilding", time.Minute, func() bool { return c.summed(odd).different == 0 && c.answers(odd) })
+			c.await("their answers", 20*time.Second, func() bool { return c.answers("a") && c.answers("b") && c.answers("c") })
 		})
 	}
 }
