@@ -6,6 +6,8 @@
 
 **Fix.** It is accepted only once both regions have it, which adds a round trip. The creation is then `unavailable`, or makes a new tenant.
 
-**What remains.** In a cut, the owner accepts alone. The other region shows the tenant until the heal, to a creation as to a read. That 200 creates and acknowledges nothing, and the deletion is not `done` until the heal, so it breaks no promise.
+**In a cut** the owner accepts alone, and the other region still answered a creation with 200 until the heal. The cause was a special case: any region that had the tenant answered a creation itself.
+That is deleted, and a creation goes to the owner as every write does. So a repeat in the other region costs one round trip, and a cut refuses it there with `owner_unreachable`.
+The test is `TestACreationInACutDoesNotGetATenantThatItsOwnerHasCondemned`.
 
 **Found by** an independent check on real processes. The test is `TestACreationThatFollowsAnAcceptedDeletionDoesNotGetThatTenant`.

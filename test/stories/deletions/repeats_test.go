@@ -110,6 +110,19 @@ func TestACreationThatFollowsAnAcceptedDeletionDoesNotGetThatTenant(t *testing.T
 	}
 }
 
+// In a cut the owner accepts a deletion alone, so the other region cannot say that the tenant is there.
+func TestACreationInACutDoesNotGetATenantThatItsOwnerHasCondemned(t *testing.T) {
+	c := withAcme(t)
+	c.Cut()
+	c.Must(East, Creation("acme", East))
+	o := c.Must(East, deletion("acme", "")).GetOperation()
+	c.Expect(pb.Code_CODE_OWNER_UNREACHABLE, West, Creation("acme", East))
+	c.Heal()
+	c.Ended(East, o, "done")
+	createSuccessor(c)
+	Equal(c, "a repeat creates", c.Must(West, Creation("acme", East)).GetCreateTenant().Created, false)
+}
+
 func TestOldDisksDoNotGiveAnOperationsIDToAnother(t *testing.T) {
 	c := withAcme(t)
 	old := c.Disks(West)

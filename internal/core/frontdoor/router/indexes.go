@@ -9,11 +9,6 @@ import (
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
-// createsWithIndexes reports whether a creation's command defines indexes too, which only its tenant's owner can do.
-func createsWithIndexes(request *pb.Request, s *shard.Shard) bool {
-	return len(request.GetCreateTenant().GetIndexes()) > 0 && s.Level() >= release.IndexRequests
-}
-
 // cannotBeSafe reports whether a cut would keep a new entry from becoming safe.
 func (w *writer) cannotBeSafe(s *shard.Shard) bool {
 	return w.knownCut(s.ID) && !s.ShardState().Alone(w.lease.Standing().Deposed)

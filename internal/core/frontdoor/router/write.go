@@ -89,7 +89,7 @@ func (w *writer) write(j *job) {
 		w.admitReplayStep(j, s)
 	case owner == w.region && request.GetCommit() != nil:
 		w.admitCommit(j, s, tenant)
-	case owner == w.region || epoch != 0 && request.GetCreateTenant() != nil && !createsWithIndexes(request, s):
+	case owner == w.region:
 		w.admit(j, s)
 	case j.source != remoteRegion:
 		w.forward(j, s, epoch, false)
@@ -206,7 +206,7 @@ func (w *writer) errOwnerUnreachable(request *pb.Request) *pb.Error {
 	here, there := w.region.Name(), w.region.Other().Name()
 	if request.GetCreateTenant() != nil {
 		return pb.Errorf(pb.Code_CODE_OWNER_UNREACHABLE,
-			"a new tenant must reach %s, which cannot be reached from %s; try again once the link is up", there, here)
+			"the creation must reach %s, which cannot be reached from %s; try again once the link is up", there, here)
 	}
 	return pb.Errorf(pb.Code_CODE_OWNER_UNREACHABLE, "%s owns the tenant and cannot be reached from %s; write there, or try again later", there, here)
 }
