@@ -16,8 +16,9 @@ func TestNoTenantIsCreatedAndNoQuotaChangedInACut(t *testing.T) {
 	for _, region := range []pb.Region{East, West} {
 		wantCutOff(c, region, Creation("shop", region), false)
 		wantCutOff(c, region, KeyedQuota("during", 7), false)
-		c.Must(region, Creation("acme", East))
 	}
+	c.Must(East, Creation("acme", East))
+	wantCutOff(c, West, Creation("acme", East), false)
 	c.Must(East, KeyedQuota("before", 1000))
 	c.Must(East, Put("acme", "first", "1", ""))
 	c.Reunite()
