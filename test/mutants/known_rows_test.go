@@ -9,6 +9,9 @@ var knownRowMutants = []mutant{
 		"frontdoor/router/write.go", "case owner == w.region:",
 		"case owner == w.region || epoch != 0 && request.GetCreateTenant() != nil:",
 		catcher{"test/stories/deletions", "TestACreationInACutDoesNotGetATenantThatItsOwnerHasCondemned"}),
+	oneEdit("quota: know a key's value by 23 bits",
+		"shard/apply/quota_change.go", "e.ExactQuota = exact", "",
+		catcher{"test/stories/takeovers", "TestNoOtherValuePassesForAQuotasRepeat"}),
 }
 
 func init() { mutants = append(mutants, knownRowMutants...) }

@@ -5,6 +5,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/zeebo/xxh3"
+
+	"tidewell.dev/homeport/internal/core/shard/keyspace"
+	"tidewell.dev/homeport/internal/core/shard/rules"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 	. "tidewell.dev/homeport/test/stories"
 )
@@ -184,4 +188,48 @@ func TestWhatWasSafeInAnOutageStaysSoThroughACutJustAfterIt(t *testing.T) {
 	c.Run(3 * time.Second)
 	c.Must(West, Put("shop", "a", "1", ""))
 	c.Must(West, safe)
+}
+
+// lookalikeOf returns another max_bytes that gives a key's request the same number.
+func lookalikeOf(key string, maxBytes uint64) uint64 {
+	bits := func(n uint64) uint64 {
+		return xxh3.HashStringSeed(key, uint64(keyspace.QuotaOf(&n))) & rules.QuotaValueBits
+	}
+	other, want := maxBytes+1, bits(maxBytes)
+	for bits(other) != want {
+		other++
+	}
+	return other
+}
+
+func TestNoOtherValuePassesForAQuotasRepeat(t *testing.T) {
+	c := withOneTenant(t)
+	misuse := KeyedQuota("key", lookalikeOf("key", 1000))
+	c.Must(East, KeyedQuota("key", 1000))
+	c.Expect(pb.Code_CODE_IDEMPOTENCY_MISMATCH, East, misuse)
+	c.Strand("acme")
+	c.Expect(pb.Code_CODE_IDEMPOTENCY_MISMATCH, West, misuse)
+	c.Must(West, KeyedQuota("key", 1000))
+}
+
+func TestAQuotasKeyOutlastsTheUpgradeFromThePreviousLevel(t *testing.T) {
+	c := NewCluster(t, WithOneLog, AtPreviousLevel)
+	c.Create("acme", East)
+	c.Must(East, KeyedQuota("first", 100))
+	c.Upgrade()
+	c.Converge()
+	c.Must(East, KeyedQuota("later", 7))
+	Equal(c, "the quota after a repeat", c.Must(East, KeyedQuota("first", 100)).GetTenant().GetMaxBytes(), 7)
+}
+
+func TestNoOtherValuePassesForTheRepeatOfAQuotaThatWasMadeAgain(t *testing.T) {
+	InWays(t, []Way{ByARival, ByOldDisks}, func(t *testing.T) {
+		c := withOneTenant(t)
+		c.Strand("acme", KeyedQuota("replaced", 7), KeyedQuota("last", 1000))
+		c.BringBack(East)
+		for key, maxBytes := range map[string]uint64{"replaced": 7, "last": 1000} {
+			c.Must(West, KeyedQuota(key, maxBytes))
+			c.Expect(pb.Code_CODE_IDEMPOTENCY_MISMATCH, West, KeyedQuota(key, lookalikeOf(key, maxBytes)))
+		}
+	})
 }

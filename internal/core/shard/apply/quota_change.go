@@ -1,6 +1,7 @@
 package apply
 
 import (
+	"cmp"
 	"encoding/binary"
 
 	"github.com/zeebo/xxh3"
@@ -8,6 +9,7 @@ import (
 	"tidewell.dev/homeport/internal/core/shard/keyspace"
 	"tidewell.dev/homeport/internal/core/shard/rules"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
+	"tidewell.dev/homeport/internal/release"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
@@ -32,6 +34,10 @@ func (cm *committer) setQuota(c *Change, command *shardpb.SetQuota) Result {
 		Kind: shardpb.Kind_KIND_QUOTA, Tenant: name, MaxBytes: command.Request.MaxBytes, WasMaxBytes: t.Quota.MaxBytes(),
 	}
 	e.QuotaRequest = c.quotaRequestOf(command.Request)
+	exact := rules.ExactQuota(e.MaxBytes)
+	if e.QuotaRequest != 0 && c.Allows(release.ExactQuotas) {
+		e.ExactQuota = exact
+	}
 	// A repeat must not be made again: it would undo a quota that was set after its first attempt.
 	var offset uint64
 	switch first := c.FindIdempotencyRecord(name, rules.QuotaKey(e)); {
@@ -43,7 +49,7 @@ func (cm *committer) setQuota(c *Change, command *shardpb.SetQuota) Result {
 			return Refused(refusal)
 		}
 		offset = cm.outbox.append(c, e)
-	case first.Fingerprint != rules.QuotaFingerprint(e.QuotaRequest):
+	case first.Fingerprint != exact && first.Fingerprint != rules.QuotaFingerprint(e.QuotaRequest):
 		return Refused(pb.Errorf(pb.Code_CODE_IDEMPOTENCY_MISMATCH,
 			"this idempotency key was used for another max_bytes; use a new key for each change of quota"))
 	case first.Origin == c.Here:
@@ -83,7 +89,8 @@ func (c *Change) unlessRemembered(tenant string, request uint64) uint64 {
 
 func (c *Change) keepQuotaKey(origin pb.Region, offset uint64, e *shardpb.Entry) {
 	if e.QuotaRequest != 0 {
-		record := keyspace.IdempotencyRecord{Fingerprint: rules.QuotaFingerprint(e.QuotaRequest), Origin: origin, Offset: offset}
+		fingerprint := cmp.Or(e.ExactQuota, rules.QuotaFingerprint(e.QuotaRequest))
+		record := keyspace.IdempotencyRecord{Fingerprint: fingerprint, Origin: origin, Offset: offset}
 		c.keepIdempotencyRecord(e.Tenant, rules.QuotaKey(e), record)
 	}
 }
@@ -99,10 +106,14 @@ func (c *Change) dropQuotaKey(e *shardpb.Entry) {
 
 // keepKeys appends an entry that changes nothing for each of some requests, so that their repeats change nothing
 // either.
-func (o *outboxWriter) keepKeys(c *Change, tenant string, requests ...uint64) {
-	for _, request := range requests {
-		if t := c.current(tenant); t.Exists() && t.Owner == c.Here && c.unlessRemembered(tenant, request) != 0 {
-			o.append(c, &shardpb.Entry{Kind: shardpb.Kind_KIND_RESOLUTION, Tenant: tenant, QuotaRequest: request})
+func (o *outboxWriter) keepKeys(c *Change, tenant string, requests ...rules.QuotaChange) {
+	for _, r := range requests {
+		t := c.current(tenant)
+		if t.Exists() && t.Owner == c.Here && c.unlessRemembered(tenant, r.GetQuotaRequest()) != 0 {
+			o.append(c, &shardpb.Entry{
+				Kind: shardpb.Kind_KIND_RESOLUTION, Tenant: tenant,
+				QuotaRequest: r.GetQuotaRequest(), ExactQuota: r.GetExactQuota(),
+			})
 		}
 	}
 }
@@ -122,6 +133,10 @@ func (c *Change) noteStrandedQuotaKey(e *shardpb.Entry) {
 	// A key may have expired and been used again, and the regions file the two uses in opposite orders.
 	key := c.StrandedQuotaKey(e.Tenant, keyspace.Identity{FirstHome: d.FirstHome, Creation: d.Creation}, d.QuotaRequest)
 	if !c.AfterFirstRelease || rules.CameBefore(c.Get(key), d) {
-		c.Set(key, binary.AppendUvarint(binary.AppendUvarint(nil, d.Term), d.Serial))
+		note := binary.AppendUvarint(binary.AppendUvarint(nil, d.Term), d.Serial)
+		if d.ExactQuota != 0 {
+			note = binary.AppendUvarint(note, d.ExactQuota)
+		}
+		c.Set(key, note)
 	}
 }

@@ -99,7 +99,7 @@ func (f *filing) restoreLater(p ownership.Position, e *shardpb.Entry) {
 // restoreSettings makes a stranded change of a quota or of homes again. The entry has its term.
 func (rs *resolver) restoreSettings(c *Change, stranded *shardpb.Entry) {
 	if onlyKeepsKey(stranded) {
-		rs.outbox.keepKeys(c, stranded.Tenant, stranded.QuotaRequest)
+		rs.outbox.keepKeys(c, stranded.Tenant, stranded)
 		return
 	}
 	rs.deferSettings(c, stranded)

@@ -83,12 +83,14 @@ func (c *Change) nameSettings(e *shardpb.Entry) {
 		s.Was = c.DecisionOn(s)
 		if s.Decision != nil {
 			s.Decision.Again, e.QuotaRequest = this, c.unlessRemembered(tenant, s.Decision.QuotaRequest)
+			e.ExactQuota = s.Decision.ExactQuota
 			if e.Kind == shardpb.Kind_KIND_QUOTA && !c.BeforeThirdRelease {
 				noteOutranked(s.Decision, s.Was)
 			}
 		} else {
 			t := c.current(tenant)
 			this.QuotaRequest = e.QuotaRequest
+			this.ExactQuota = e.ExactQuota
 			s.Decision, this.Serial, this.EpochBumps = this, s.Was.GetSerial()+1, max(a.Outbox.EpochBumps, a.Inbox.EpochBumps, s.Was.GetEpochBumps())
 			this.FirstHome, this.Creation, this.MaxBytes, this.Home = t.FirstHome, t.Creation, e.MaxBytes, cmp.Or(homes[tenant], t.Home)
 			if !c.BeforeThirdRelease {

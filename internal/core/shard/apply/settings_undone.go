@@ -39,7 +39,7 @@ func (c *Change) keepUndoneQuotaKey(p ownership.Position, e *shardpb.Entry) {
 		t := c.current(e.Tenant)
 		d := &shardpb.Decision{
 			Incarnation: p.Incarnation, Offset: p.Offset, FirstHome: t.FirstHome, Creation: t.Creation,
-			QuotaRequest: e.QuotaRequest,
+			QuotaRequest: e.QuotaRequest, ExactQuota: e.ExactQuota,
 		}
 		c.Set(c.UndoneQuotaKey(p.Offset), codec.Encode(&shardpb.Setting{Tenant: e.Tenant, Decision: d}))
 	}
@@ -91,7 +91,7 @@ func (rs *resolver) restoreUndoneQuotaKeys(c *Change) {
 		// It is nil for the other region's, which a re-seed brings.
 		in := c.ShardState.Outbox.StrandingOf(d.GetIncarnation(), d.GetOffset())
 		if c.Err == nil && in.GetLast() > c.ShardState.UndoFloor && c.current(s.Tenant).Identity() == (keyspace.Identity{FirstHome: d.FirstHome, Creation: d.Creation}) {
-			rs.outbox.keepKeys(c, s.Tenant, d.QuotaRequest)
+			rs.outbox.keepKeys(c, s.Tenant, d)
 		}
 	}
 }

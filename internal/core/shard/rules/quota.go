@@ -42,12 +42,24 @@ func Growth(ops []*pb.Op, before [][]byte) (added keyspace.Size) {
 // the idempotency key, and QuotaValueBits for max_bytes. The lowest bit is clear.
 const QuotaValueBits = 1<<24 - 2
 
-// QuotaFingerprint returns the part of a request's number that tells a repeat from another use of its key.
+// QuotaFingerprint returns the part of a request's number that tells a repeat from another use of its key, where no
+// ExactQuota came with it.
 func QuotaFingerprint(request uint64) uint64 {
 	if isEarlierQuotaRequest(request) {
 		return 0
 	}
 	return request & QuotaValueBits
+}
+
+// ExactQuota returns a number that no other max_bytes has, and that is no QuotaFingerprint.
+func ExactQuota(maxBytes *uint64) uint64 {
+	return uint64(keyspace.QuotaOf(maxBytes)) + QuotaValueBits + 1
+}
+
+// QuotaChange is an entry or a decision, as far as its idempotency key goes.
+type QuotaChange interface {
+	GetQuotaRequest() uint64
+	GetExactQuota() uint64
 }
 
 // QuotaKey returns what the idempotency record of a change of quota is kept under, or nothing. No client's key is like
@@ -63,12 +75,12 @@ func QuotaKey(e *shardpb.Entry) string {
 // expired.
 func (s *Source) MissingKeys(
 	tenant string, d *shardpb.Decision, find func(tenant, key string) *keyspace.IdempotencyRecord,
-) (requests []uint64) {
+) (requests []QuotaChange) {
 	known := QuotaTrail(s.DecisionOn(&shardpb.Setting{Tenant: tenant, Kind: shardpb.Kind_KIND_QUOTA}))
 	for _, change := range QuotaTrail(d) {
 		if change.QuotaRequest != 0 && !HasDecision(known, change) &&
 			find(tenant, QuotaKey(&shardpb.Entry{QuotaRequest: change.QuotaRequest})) == nil {
-			requests = append(requests, change.QuotaRequest)
+			requests = append(requests, change)
 		}
 	}
 	return requests
@@ -83,7 +95,7 @@ func CameBefore(noted []byte, d *shardpb.Decision) bool {
 
 // KeysReplacedBy returns the requests of the stranded changes of quota that came before a setting. A later one is still
 // to be made, perhaps by its retry.
-func (s *Source) KeysReplacedBy(setting *shardpb.Item) (requests []uint64) {
+func (s *Source) KeysReplacedBy(setting *shardpb.Item) (requests []QuotaChange) {
 	if setting.Write.Kind != shardpb.Kind_KIND_QUOTA {
 		return nil
 	}
@@ -91,7 +103,9 @@ func (s *Source) KeysReplacedBy(setting *shardpb.Item) (requests []uint64) {
 	start, end := s.StrandedQuotaKeysOf(tenant, of)
 	s.Scan(start, end, func(key, value []byte) bool {
 		if CameBefore(value, d) {
-			requests = append(requests, binary.BigEndian.Uint64(key[len(key)-8:]))
+			noted := &shardpb.Decision{QuotaRequest: binary.BigEndian.Uint64(key[len(key)-8:])}
+			keyspace.Uvarints(value, &noted.Term, &noted.Serial, &noted.ExactQuota)
+			requests = append(requests, noted)
 		}
 		return true
 	})

@@ -78,6 +78,7 @@ func (s *Source) UndoRetries(d, rival *shardpb.Decision) *shardpb.Decision {
 	repeat.Serial++
 	repeat.MaxBytes = replaced.MaxBytes
 	repeat.QuotaRequest = replaced.QuotaRequest
+	repeat.ExactQuota = replaced.ExactQuota
 	repeat.MayBeRetry = replaced.MayBeRetry
 	repeat.Earlier = nil
 	ExtendQuotaTrail(repeat, QuotaTrail(d))

@@ -80,7 +80,7 @@ var (
 
 // What is kept of decisions that were stranded or lost.
 var (
-	// StrandedQuotaKeys maps a tenant, 0, its identity and a request to the term and serial of that change of quota.
+	// StrandedQuotaKeys maps a tenant, 0, its identity and a request to that change's term, serial and ExactQuota.
 	StrandedQuotaKeys = declare('i', "stranded_quota_keys", Shared, ByTenant, Unlabelled, Essential)
 	// Deferred maps a tenant, 0, a Kind and an identity to an Item with a setting that was undone here or awaits the
 	// tenant's creation. Under the empty name, it maps a hash to an Item with a kept list.

@@ -3503,8 +3503,10 @@ type Entry struct {
 	WasMaxBytes *uint64 `protobuf:"varint,81,opt,name=was_max_bytes,json=wasMaxBytes,proto3,oneof" json:"was_max_bytes,omitempty"`
 	// Unless zero, a hash of the request that set the quota, by which its repeats are known.
 	// A KIND_RESOLUTION has it, and the tenant, for a stranded change that a later one has replaced.
-	QuotaRequest uint64  `protobuf:"fixed64,134,opt,name=quota_request,json=quotaRequest,proto3" json:"quota_request,omitempty"`
-	Rescued      []*Item `protobuf:"bytes,95,rep,name=rescued,proto3" json:"rescued,omitempty"`
+	QuotaRequest uint64 `protobuf:"fixed64,134,opt,name=quota_request,json=quotaRequest,proto3" json:"quota_request,omitempty"`
+	// With quota_request: that request's max_bytes, as rules.ExactQuota has it. Zero below the level release.ExactQuotas.
+	ExactQuota uint64  `protobuf:"varint,1305,opt,name=exact_quota,json=exactQuota,proto3" json:"exact_quota,omitempty"`
+	Rescued    []*Item `protobuf:"bytes,95,rep,name=rescued,proto3" json:"rescued,omitempty"`
 	// Of a write that was made up from its records, since its entry was lost.
 	Incomplete bool `protobuf:"varint,96,opt,name=incomplete,proto3" json:"incomplete,omitempty"`
 	// Of such a write, if its replica still had its idempotency record. See keyed_pieces.go.
@@ -3838,6 +3840,13 @@ func (x *Entry) GetWasMaxBytes() uint64 {
 func (x *Entry) GetQuotaRequest() uint64 {
 	if x != nil {
 		return x.QuotaRequest
+	}
+	return 0
+}
+
+func (x *Entry) GetExactQuota() uint64 {
+	if x != nil {
+		return x.ExactQuota
 	}
 	return 0
 }
@@ -5217,6 +5226,7 @@ type Decision struct {
 	BumpedOffset *uint64 `protobuf:"varint,12,opt,name=bumped_offset,json=bumpedOffset,proto3,oneof" json:"bumped_offset,omitempty"`
 	// As in its entry, so that it keeps its idempotency key when it is made again.
 	QuotaRequest uint64 `protobuf:"fixed64,13,opt,name=quota_request,json=quotaRequest,proto3" json:"quota_request,omitempty"`
+	ExactQuota   uint64 `protobuf:"varint,1305,opt,name=exact_quota,json=exactQuota,proto3" json:"exact_quota,omitempty"`
 	// Of a quota: the decisions that led to it, newest first, without their own. See quota_history.go.
 	Earlier []*Decision `protobuf:"bytes,14,rep,name=earlier,proto3" json:"earlier,omitempty"`
 	// Of a quota: it came soon enough after a takeover or a loss to be the retry of a change that its region lacked.
@@ -5346,6 +5356,13 @@ func (x *Decision) GetBumpedOffset() uint64 {
 func (x *Decision) GetQuotaRequest() uint64 {
 	if x != nil {
 		return x.QuotaRequest
+	}
+	return 0
+}
+
+func (x *Decision) GetExactQuota() uint64 {
+	if x != nil {
+		return x.ExactQuota
 	}
 	return 0
 }
@@ -9740,7 +9757,7 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\tLostValue\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\rR\x04size\x12\x10\n" +
-	"\x03crc\x18\x03 \x01(\aR\x03crc\"\xa7\x12\n" +
+	"\x03crc\x18\x03 \x01(\aR\x03crc\"\xc9\x12\n" +
 	"\x05Entry\x12(\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x14.homeport.shard.KindR\x04kind\x12\x17\n" +
 	"\aunix_ms\x18\x02 \x01(\x03R\x06unixMs\x12\x16\n" +
@@ -9784,7 +9801,10 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\ablanked\x18\x88\x0e \x01(\bR\ablanked\x12 \n" +
 	"\tmax_bytes\x18P \x01(\x04H\x00R\bmaxBytes\x88\x01\x01\x12'\n" +
 	"\rwas_max_bytes\x18Q \x01(\x04H\x01R\vwasMaxBytes\x88\x01\x01\x12$\n" +
-	"\rquota_request\x18\x86\x01 \x01(\x06R\fquotaRequest\x12.\n" +
+	"\rquota_request\x18\x86\x01 \x01(\x06R\fquotaRequest\x12 \n" +
+	"\vexact_quota\x18\x99\n" +
+	" \x01(\x04R\n" +
+	"exactQuota\x12.\n" +
 	"\arescued\x18_ \x03(\v2\x14.homeport.shard.ItemR\arescued\x12\x1e\n" +
 	"\n" +
 	"incomplete\x18` \x01(\bR\n" +
@@ -9917,7 +9937,7 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12(\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x14.homeport.shard.KindR\x04kind\x124\n" +
 	"\bdecision\x18\x03 \x01(\v2\x18.homeport.shard.DecisionR\bdecision\x12*\n" +
-	"\x03was\x18\x04 \x01(\v2\x18.homeport.shard.DecisionR\x03was\"\x8d\x05\n" +
+	"\x03was\x18\x04 \x01(\v2\x18.homeport.shard.DecisionR\x03was\"\xaf\x05\n" +
 	"\bDecision\x12+\n" +
 	"\x06origin\x18\x01 \x01(\x0e2\x13.homeport.v1.RegionR\x06origin\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\x16\n" +
@@ -9934,7 +9954,10 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\vepoch_bumps\x18\v \x01(\x04R\n" +
 	"epochBumps\x12(\n" +
 	"\rbumped_offset\x18\f \x01(\x04H\x01R\fbumpedOffset\x88\x01\x01\x12#\n" +
-	"\rquota_request\x18\r \x01(\x06R\fquotaRequest\x122\n" +
+	"\rquota_request\x18\r \x01(\x06R\fquotaRequest\x12 \n" +
+	"\vexact_quota\x18\x99\n" +
+	" \x01(\x04R\n" +
+	"exactQuota\x122\n" +
 	"\aearlier\x18\x0e \x03(\v2\x18.homeport.shard.DecisionR\aearlier\x12 \n" +
 	"\fmay_be_retry\x18\x0f \x01(\bR\n" +
 	"mayBeRetry\x12\x1f\n" +

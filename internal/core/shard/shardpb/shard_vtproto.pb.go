@@ -1322,6 +1322,7 @@ func (m *Entry) CloneVT() *Entry {
 	r.Numbers = m.Numbers.CloneVT()
 	r.Blanked = m.Blanked
 	r.QuotaRequest = m.QuotaRequest
+	r.ExactQuota = m.ExactQuota
 	r.Incomplete = m.Incomplete
 	r.PieceOf = m.PieceOf.CloneVT()
 	r.KeysThrough = m.KeysThrough.CloneVT()
@@ -1874,6 +1875,7 @@ func (m *Decision) CloneVT() *Decision {
 	r.Home = m.Home
 	r.EpochBumps = m.EpochBumps
 	r.QuotaRequest = m.QuotaRequest
+	r.ExactQuota = m.ExactQuota
 	r.MayBeRetry = m.MayBeRetry
 	r.FirstEpoch = m.FirstEpoch
 	r.Condemned = m.Condemned
@@ -6824,6 +6826,13 @@ func (m *Entry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xc0
 	}
+	if m.ExactQuota != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ExactQuota))
+		i--
+		dAtA[i] = 0x51
+		i--
+		dAtA[i] = 0xc8
+	}
 	if m.Removal != nil {
 		size, err := m.Removal.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -8530,6 +8539,13 @@ func (m *Decision) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ExactQuota != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ExactQuota))
+		i--
+		dAtA[i] = 0x51
+		i--
+		dAtA[i] = 0xc8
 	}
 	if m.Condemned {
 		i--
@@ -14247,6 +14263,9 @@ func (m *Entry) SizeVT() (n int) {
 		l = m.Removal.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.ExactQuota != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ExactQuota))
+	}
 	if m.Blanked {
 		n += 3
 	}
@@ -14750,6 +14769,9 @@ func (m *Decision) SizeVT() (n int) {
 	}
 	if m.Condemned {
 		n += 3
+	}
+	if m.ExactQuota != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ExactQuota))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -25051,6 +25073,25 @@ func (m *Entry) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 1305:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExactQuota", wireType)
+			}
+			m.ExactQuota = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ExactQuota |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 1800:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Blanked", wireType)
@@ -28316,6 +28357,25 @@ func (m *Decision) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Condemned = bool(v != 0)
+		case 1305:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExactQuota", wireType)
+			}
+			m.ExactQuota = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ExactQuota |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -46592,6 +46652,25 @@ func (m *Entry) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 1305:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExactQuota", wireType)
+			}
+			m.ExactQuota = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ExactQuota |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 1800:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Blanked", wireType)
@@ -49854,6 +49933,25 @@ func (m *Decision) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Condemned = bool(v != 0)
+		case 1305:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExactQuota", wireType)
+			}
+			m.ExactQuota = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ExactQuota |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
