@@ -10,7 +10,7 @@ gave up left its scan in the queue, in front of its next attempt.
 that might not show a write which was made before it was asked.
 
 **What is left.** Summaries of different tenants still take turns, for up to 10 minutes, and are not refused sooner. A region's
-digest queues sixteen long scans by itself, so no shorter limit on the wait would be right.
+digest queues sixteen long scans by itself, so no shorter limit on the wait would be right. They are [refused if the scan ahead of them hangs](2080-a-summary-without-a-leader-hung.md).
 
 **Test.** `TestEqualSummariesThatWaitTogetherShareOneScan`.
 

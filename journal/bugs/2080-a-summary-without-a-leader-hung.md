@@ -9,7 +9,8 @@
 
 A first fix still hung while a live replica declined the scan over and over, since the pauses between attempts counted as made.
 
-**What is left.** A disk that hangs in a read, on a node that has nothing to sync, cannot be told from a long scan.
+**A disk that hangs in a read,** on a node that has nothing to sync, could not at first be told from a long scan. A scan now counts the keys that it reads, and is not being made if that count has stood still for 12.5 s.
+It and those that queue behind it are refused within a minute. That costs one atomic addition for each key. The test is `TestAScanThatHangsInAReadIsRefusedInSeconds`.
 
 **Tests.** `TestAScanThatNoNodeMakesIsRefusedInSeconds`, `TestAScanThatIsOnlyDeclinedIsRefusedInSeconds`.
 

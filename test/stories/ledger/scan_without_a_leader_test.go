@@ -1,9 +1,12 @@
 package ledger
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"tidewell.dev/homeport/internal/core"
 	"tidewell.dev/homeport/internal/machine"
@@ -132,5 +135,40 @@ func TestAScanThatIsUnderWayKeepsItsTime(t *testing.T) {
 	}
 	if took := c.Now() - began; took < 30*time.Second {
 		t.Errorf("they took only %v, which shows nothing", took)
+	}
+}
+
+// Nothing is written, so no sync shows that the disks hang.
+func TestAScanThatHangsInAReadIsRefusedInSeconds(t *testing.T) {
+	c := NewCluster(t, func(config *core.Config) { config.Shards = 1 })
+	c.Create("acme", East)
+	for i := range 50 {
+		c.Must(East, Put("acme", fmt.Sprint(i), Scrambled(fmt.Sprint(i)), ""))
+	}
+	c.Checkpoint()
+	hangs := false
+	for _, n := range c.Nodes[East] {
+		n.Fault = func(op errorfs.Op) error {
+			if hangs && op.Kind.ReadOrWrite() == errorfs.OpIsRead {
+				n.Machine.HangWork()
+			}
+			return nil
+		}
+		c.RestartNode(East, n)
+		c.Converge()
+	}
+	c.Checkpoint()
+	hangs = true
+	var answers []*pb.Response
+	for _, n := range c.Nodes[East] {
+		digest := &pb.Request{Body: &pb.Request_Digest{Digest: &pb.DigestRequest{}}}
+		n.Core.Submit("test", []*pb.Request{digest, summaryOf("acme")}, func(r *pb.Response) {
+			answers = append(answers, r)
+		})
+	}
+	c.Run(time.Minute)
+	Equal(c, "the number of answers", len(answers), 2*len(c.Nodes[East]))
+	if !slices.ContainsFunc(answers, func(r *pb.Response) bool { return r.GetError() != nil }) {
+		t.Error("no scan has hung")
 	}
 }

@@ -245,11 +245,15 @@ func (r *reader) queueRead(j *job, s *shard.Shard) {
 	}
 	read := reading{job: j, shard: s, request: request, found: found, done: done, read: func() int {
 		found.terms = s.Terms()
-		found.response, found.answer = s.Read(request)
+		if request.Scans() {
+			found.response, found.answer = s.ReadCounting(request, &r.reads.scans.steps)
+		} else {
+			found.response, found.answer = s.Read(request)
+		}
 		return found.response.SizeVT()
 	}}
 	if request.Scans() {
-		j.scanning = r.local.works
+		j.scanning = func() bool { return r.local.works() && r.reads.scans.advances(r.m.Now()) }
 		r.reads.queueScan(read)
 	} else {
 		r.reads.enqueue(read)

@@ -2,6 +2,7 @@ package router
 
 import (
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"tidewell.dev/homeport/internal/codec"
@@ -21,6 +22,19 @@ type scanQueue struct {
 	running bool
 	// summaries is those of waiting that are summaries, and some that have expired.
 	summaries []waitingSummary
+	// steps counts the keys that scans have read. It was last found to have risen, to stepsSeen, at advanced.
+	steps     atomic.Uint64
+	stepsSeen uint64
+	advanced  machine.Instant
+}
+
+// advances reports whether the scan that is being made has lately begun, or read a key. Nothing else shows that a disk
+// hangs in a read.
+func (q *scanQueue) advances(now machine.Instant) bool {
+	if steps := q.steps.Load(); steps != q.stepsSeen {
+		q.stepsSeen, q.advanced = steps, now
+	}
+	return now.Sub(q.advanced) < scanSilence
 }
 
 type waitingSummary struct {
@@ -52,6 +66,7 @@ func (q *readQueue) runScan() {
 		q.scans.summaries = nil
 		return
 	}
+	q.scans.advanced = q.m.Now()
 	read, _ := waiting.Pop(waiting.Next())
 	equals, scan := q.scans.takeEquals(read), read.read
 	read.read = func() int {

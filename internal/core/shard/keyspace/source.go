@@ -1,6 +1,8 @@
 package keyspace
 
 import (
+	"sync/atomic"
+
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 	"tidewell.dev/homeport/internal/core/storage"
 	"tidewell.dev/homeport/internal/release"
@@ -28,12 +30,15 @@ type Source struct {
 	Memo              *Memo // or nil
 	Err               error
 	Fetched           int // bytes, by get
+	// Steps, unless nil, counts the keys that are read. It shows another goroutine that a long read is getting on.
+	Steps *atomic.Uint64
 }
 
 // Apart returns a source of the same keys whose errors are its own.
 func (s *Source) Apart() Source {
 	return Source{
 		Keys: s.Keys, From: s.From, Dictionaries: s.Dictionaries, Level: s.Level, LostDictionaries: s.LostDictionaries,
+		Steps: s.Steps,
 	}
 }
 
@@ -55,6 +60,9 @@ func (s *Source) Get(key []byte) []byte {
 	value, err := s.getMemoized(key)
 	s.Check(err)
 	s.Fetched += len(value)
+	if s.Steps != nil {
+		s.Steps.Add(1)
+	}
 	return value
 }
 
@@ -67,6 +75,12 @@ func (s *Source) Load(key []byte, m interface{ UnmarshalVTUnsafe([]byte) error }
 
 // Scan visits the keys from start up to end until visit returns false. It must copy what it keeps.
 func (s *Source) Scan(start, end []byte, visit func(key, value []byte) bool) {
+	if steps, uncounted := s.Steps, visit; steps != nil {
+		visit = func(key, value []byte) bool {
+			steps.Add(1)
+			return uncounted(key, value)
+		}
+	}
 	if s.MayHide() {
 		s.scanUnhidden(start, end, visit)
 		return

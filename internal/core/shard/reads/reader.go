@@ -2,6 +2,7 @@ package reads
 
 import (
 	"errors"
+	"sync/atomic"
 
 	"tidewell.dev/homeport/internal/core/shard/apply"
 	"tidewell.dev/homeport/internal/core/shard/cache"
@@ -121,6 +122,11 @@ func (s *Replica) Read(request *pb.Request) (*pb.Response, Answer) {
 	return s.readWith(new(Reading), request)
 }
 
+// ReadCounting is Read, and adds to steps for each key that it reads.
+func (s *Replica) ReadCounting(request *pb.Request, steps *atomic.Uint64) (*pb.Response, Answer) {
+	return s.readWith(&Reading{steps: steps}, request)
+}
+
 // Reading is one read of a shard, off the loop.
 type Reading struct {
 	rules.Source
@@ -136,6 +142,7 @@ type Reading struct {
 	// live is the store. promptly says that the read must not wait for the disk.
 	live     storage.Live
 	promptly bool
+	steps    *atomic.Uint64 // or nil
 
 	// What the next read overwrites.
 	key, documents []byte
@@ -170,6 +177,7 @@ func (r *Reading) begin(s *Replica) bool {
 	r.Keys, r.Dictionaries = v.Keys, v.Dictionaries
 	r.live.Open(s.Group.Store(), r.promptly)
 	r.From, r.Level = &r.live, s.Level()
+	r.Steps = r.steps
 	return v.Ready
 }
 
