@@ -4,8 +4,8 @@
 
 **Cause.** A node is ready a moment before the other region has heard what it runs.
 
-**Fix.** The command repeats a refused order for two seconds. Over HTTP the caller must do that.
+**Fix.** The command repeated a refused order for two seconds, which left the bug to HTTP and to the client. The directory's leader now does that for every caller. So a true refusal takes two seconds.
 
-**Test.** `TestAFinishOutlastsOnlyAShortRefusal`.
+**Test.** `TestAnUpgradeCanBeFinishedAsSoonAsTheLastNodeIsReady`, which replaces the command's own.
 
 **Found by** a model that scripted the upgrade on real processes.

@@ -36,7 +36,7 @@ neither open a node's data nor join the cluster. It is safe to repeat.`,
 		Args:    cobra.NoArgs,
 	}
 	return session.Remote(command, func(s *session.Session, _ []string) error {
-		if err := finishOnceHeard(s.Ctx, s.Client.In(s.Regions[0]).FinishUpgrade); err != nil {
+		if err := s.Client.In(s.Regions[0]).FinishUpgrade(s.Ctx); err != nil {
 			return err
 		}
 		for progress := s.Progress(); ; {
@@ -54,19 +54,6 @@ neither open a node's data nor join the cluster. It is safe to repeat.`,
 			}
 		}
 	})
-}
-
-// finishOnceHeard repeats a refused order for two seconds. A node is ready a moment before both regions have heard what it runs.
-func finishOnceHeard(ctx context.Context, finish func(context.Context) error) error {
-	const repeats = 8
-	err := finish(ctx)
-	for range repeats {
-		if client.Code(err) != pb.Code_CODE_CONFLICT || !clock.Sleep(ctx, 250*time.Millisecond) {
-			break
-		}
-		err = finish(ctx)
-	}
-	return err
 }
 
 func upgraded(v *pb.Versions) bool { return v != nil && v.FeatureLevel == v.AvailableLevel }

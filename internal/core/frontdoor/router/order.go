@@ -13,6 +13,10 @@ import (
 // leaderWait is how long an order waits for the directory to have a leader.
 const leaderWait = 4 * time.Second
 
+// versionWait is how long the order to finish an upgrade waits for the nodes that hold it up. A node is ready a moment
+// before both regions have heard what it runs.
+const versionWait = 2 * time.Second
+
 // orderRunner has an operator's orders carried out at the directory's leader.
 type orderRunner struct {
 	m         machine.Machine
@@ -82,6 +86,15 @@ func (o *orderRunner) carryOut(j *job) {
 		} else {
 			o.orders.Do(j.Actor, request, reply)
 		}
+	case *pb.Request_FinishUpgrade:
+		o.directory.Do(j.Actor, request, func(response *pb.Response) {
+			if e := response.GetError(); e.GetCode() == pb.Code_CODE_CONFLICT && o.m.Now().Sub(j.began) < versionWait {
+				j.out = false
+				o.jobs.later(j, e)
+			} else {
+				reply(response)
+			}
+		})
 	default:
 		o.directory.Do(j.Actor, request, reply)
 	}
