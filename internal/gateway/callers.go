@@ -25,6 +25,9 @@ const (
 	// reviewPeriod is how often each token is asked about again. One that was revoked and is no longer used is then
 	// forgotten.
 	reviewPeriod = 5 * time.Minute
+	// streamReviewPeriod is how often that is done while a stream has the token: the time that any stranger has to show
+	// one.
+	streamReviewPeriod = limits.HeaderTime
 )
 
 var errUnknownToken = pb.Errorf(pb.Code_CODE_UNAUTHENTICATED, "the token is unknown or revoked; ask an admin for a new one")
@@ -47,6 +50,8 @@ type caller struct {
 	// credential is named by the token's hash. Under its real name, the holder of a secret that has been rotated away
 	// would have requests forwarded with the new secret.
 	credential *pb.Credential
+	// asked is when a node was last asked about the token. The callers' mutex guards it.
+	asked time.Time
 }
 
 func newCallers(nodes *client.Client) *callers {
@@ -98,15 +103,15 @@ func (c *callers) Learn(ctx context.Context, token string, hash auth.Hash) *pb.E
 	if c.find(hash) != nil { // another request with the same token was ahead in the queue
 		return nil
 	}
-	return c.ask(ctx, token)
+	return c.ask(ctx, token, false)
 }
 
-// ask has a node say whose a token is, and remembers the answer.
-func (c *callers) ask(ctx context.Context, token string) *pb.Error {
+// ask has a node say whose a token is, and remembers the answer. If pinned, it asks only this region.
+func (c *callers) ask(ctx context.Context, token string, pinned bool) *pb.Error {
 	answered := make(chan client.Result, 1)
 	c.nodes.Send(client.Call{
 		Request: &pb.Request{Body: &pb.Request_WhoAmI{WhoAmI: &pb.WhoAmIRequest{}}}, Token: token,
-		Timeout: limits.GatewayHold, Gone: ctx.Done(),
+		Timeout: limits.GatewayHold, Gone: ctx.Done(), Pinned: pinned,
 		Done: func(result client.Result) { answered <- result },
 	})
 	result := <-answered
@@ -116,8 +121,29 @@ func (c *callers) ask(ctx context.Context, token string) *pb.Error {
 	told, hash := result.Response.GetCaller(), auth.HashOf(token)
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.byHash[hash] = &caller{token, &pb.Credential{Name: string(hash[:]), Role: told.GetRole(), Tenant: told.GetTenant(), SecretHash: hash[:]}}
+	credential := &pb.Credential{Name: string(hash[:]), Role: told.GetRole(), Tenant: told.GetTenant(), SecretHash: hash[:]}
+	c.byHash[hash] = &caller{token: token, credential: credential, asked: time.Now()}
 	return nil
+}
+
+// Reconsider is part of api.Upstream. However many streams have a token, one question is asked in each period.
+func (c *callers) Reconsider(ctx context.Context, hash auth.Hash) {
+	c.mu.Lock()
+	known := c.byHash[hash]
+	due := known != nil && time.Since(known.asked) >= streamReviewPeriod
+	if due {
+		known.asked = time.Now()
+	}
+	c.mu.Unlock()
+	if due {
+		c.forgetIfRefused(ctx, known, true) // The other region may have yet to hear of the token.
+	}
+}
+
+func (c *callers) forgetIfRefused(ctx context.Context, known *caller, pinned bool) {
+	if c.ask(ctx, known.token, pinned).GetCode() == pb.Code_CODE_UNAUTHENTICATED {
+		c.forget(known)
+	}
 }
 
 // review asks about the tokens in turn, evenly over each period, until ctx ends.
@@ -128,9 +154,7 @@ func (c *callers) review(ctx context.Context) {
 		c.mu.RUnlock()
 		gap := reviewPeriod / time.Duration(len(known)+1)
 		for i := 0; clock.Sleep(ctx, gap) && i < len(known); i++ {
-			if c.ask(ctx, known[i].token).GetCode() == pb.Code_CODE_UNAUTHENTICATED {
-				c.forget(known[i])
-			}
+			c.forgetIfRefused(ctx, known[i], false)
 		}
 	}
 }

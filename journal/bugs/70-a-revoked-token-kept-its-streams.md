@@ -11,6 +11,7 @@ and ends after 10 s with none. A real gateway's next request proves it again, so
 
 **What it cost.** A timer for each stream. A gateway that has had no caller yet dials its nodes again every 10 s.
 
-**What remains.** A gateway learns of a revocation at the token's next request, or else at its review of tokens, about every 5 minutes. Until then a quiet stream to the gateway itself stays open. It reaches no data.
+**At a gateway** a quiet stream at first stayed open until the review of all tokens, about every 5 minutes. It reached no data. A stream's own review now has the gateway ask its region about that token every 10 s (`Reconsider` in `gateway/callers.go`).
+That costs one small read in that time for each token that has a stream open. `TestEveryKindOfClientIsServedOverTLS` ends with such a stream.
 
 **Found by** an independent review of `cd3f5b49`.

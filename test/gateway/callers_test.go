@@ -11,8 +11,10 @@ import (
 	"time"
 
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/status"
 
 	"tidewell.dev/homeport/client"
 	"tidewell.dev/homeport/internal/certs"
@@ -200,5 +202,12 @@ func TestEveryKindOfClientIsServedOverTLS(t *testing.T) {
 
 	if keys, err := certs.Load(filepath.Join(c.Dir, "certs", gateway)); err == nil {
 		t.Errorf("a gateway's certificate would pass for that of %v", keys.Identity)
+	}
+
+	// The stream sends nothing more, and the gateway does not see the revocation pass.
+	c.Must(c.Do("east-0", "DELETE", "/v1/credentials/"+s.name, "").OK())
+	defer time.AfterFunc(time.Minute, func() { _ = conn.Close() }).Stop()
+	if _, err := stream.Recv(); status.Code(err) != codes.Unauthenticated {
+		t.Errorf("the quiet stream of a revoked token ended with %v", err)
 	}
 }

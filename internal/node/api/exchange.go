@@ -127,6 +127,9 @@ const tokenReviewPeriod = time.Second
 // reviewUntilEnded ends the stream if it rests on no valid token. It would otherwise keep its memory for as long as it kept quiet.
 func (e *exchange) reviewUntilEnded() {
 	for clock.Sleep(e.ctx, tokenReviewPeriod) {
+		if hash, has := e.ctx.Value(tokenKey{}).(auth.Hash); has && e.server.config.Upstream != nil {
+			e.server.config.Upstream.Reconsider(e.ctx, hash)
+		}
 		if shared := e.shared(); shared != nil {
 			if refusal := shared.review(e.server.keyring); refusal != nil {
 				e.end(refusal)

@@ -20,6 +20,9 @@ import (
 type Upstream interface {
 	// Learn sees that the backend's directory has a token, if the token is valid. It may have to ask a node.
 	Learn(ctx context.Context, token string, hash auth.Hash) *pb.Error
+	// Reconsider has the backend's directory forget a token that has been revoked. It may ask a node, and is called
+	// for as long as a stream has the token.
+	Reconsider(ctx context.Context, hash auth.Hash)
 	// Forward is [Backend.Submit] for every kind of request. It starts no further attempt once gone is closed,
 	// and none at a change once frozen, which may be nil, is true. Each response is reply's to keep.
 	Forward(gone <-chan struct{}, frozen func() bool, actor string, requests []*pb.Request, reply func(*pb.Response))

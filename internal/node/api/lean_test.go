@@ -32,6 +32,8 @@ func (scriptedUpstream) Learn(context.Context, string, auth.Hash) *pb.Error {
 	return pb.Errorf(pb.Code_CODE_UNAUTHENTICATED, "unknown")
 }
 
+func (scriptedUpstream) Reconsider(context.Context, auth.Hash) {}
+
 func (u scriptedUpstream) Forward(gone <-chan struct{}, _ func() bool, actor string, requests []*pb.Request, reply func(*pb.Response)) {
 	if u.forwarded != nil {
 		u.forwarded <- gone
