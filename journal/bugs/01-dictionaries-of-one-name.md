@@ -25,4 +25,7 @@ where it had taken 133: one run each. The figures in `docs/performance.md` were 
 
 **Since then** each tenant has [a dictionary of its own](../decisions/a-dictionary-for-each-tenant.md), which its node names.
 
+**What was left cannot occur.** The two dictionaries of one name were a whole shard's, and no release trained any: the fix came before 0.1.0, which refuses the folders from before it, as every later release does.
+A backup has plain documents. The code that read those dictionaries was deleted in `35770b7c`, and a rescue looks a dictionary up by its tenant and the name that a node gave it.
+
 **Found by** an independent review of `cd3f5b49`.

@@ -18,4 +18,8 @@ A commit that succeeds does not wait, since its idempotency key covers it. A wri
 **What remains.** A caller that cancels, or hangs up, is not made to wait, so an attempt that had been sent may start in the next 3 s. A plain HTTP or unary gRPC request that is itself held up on its way
 to a node carries no reading of that node's clock. An HTTP write is refused if its caller's hang-up has arrived with it.
 
+**No design avoids that.** A plain request that a network has held, with the hang-up behind it, reaches the node as the very bytes of a fresh one from a caller that waits. The node must serve the second, and so serves the first.
+A cancellation is a message too, and can always arrive just after the write has started. The same holds of pipelined writes that wait in the caller's own socket, which probably explains [those that were made 100 s late](../findings/the-callers-promises-checked-under-floods.md).
+Each such caller has been told nothing, or `unknown`, which allows that the write is made. `TestAWriteThatTheNetworkHeldDoesNotStartOnceItsCallerHasGone` is expected to fail.
+
 **Found by** an independent review of `cd3f5b49`.

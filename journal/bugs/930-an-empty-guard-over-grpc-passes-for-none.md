@@ -15,7 +15,8 @@ compiling. That left the bug to every Go program, and needed a second schema for
 better cost: it shows each place, and the changelog has the step.
 
 **What no node can mend.** Code that was generated from 0.2.0's schema encodes a request with an empty guard, byte for byte,
-as one with none. In Go, a nil `If` is none, and an empty one that is not nil is refused.
+as one with none. A node cannot tell which schema a caller has, so to refuse the first it would have to refuse every write without a guard.
+`TestAnEmptyGuardFromTheSecondReleasesSchemaIsRefused` shows the equal bytes, and is expected to fail. In Go, a nil `If` is none, and an empty one that is not nil is refused.
 
 **Tests.** `TestAnEmptyGuardFromAStockProtobufLibraryIsRefused`, `TestAnEmptyGuardInAGoStructIsRefused` and
 `TestAnEmptyGuardInAStructFailsTheCall`. The program that first showed it sets `IfMatch` to a string, and no longer compiles.

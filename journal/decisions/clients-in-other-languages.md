@@ -83,4 +83,4 @@ The scenarios' first run found [bug 1740](../bugs/1740-a-refused-write-ended-as-
 
 - `examples/ordering` still has a client of its own, which the package could replace.
 - Nobody who had read only the README and the tutorial has yet built a service on either client.
-- A Python consumer of the feed cannot pass a document that is nested 1,000 deep.
+- A Python consumer of the feed could not pass a document that is nested 1,000 deep. [2337](../bugs/2337-one-document-stopped-a-consumer-of-the-feed.md) ended that.

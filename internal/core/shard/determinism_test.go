@@ -16,6 +16,7 @@ import (
 	"tidewell.dev/homeport/internal/limits"
 	"tidewell.dev/homeport/internal/release"
 	pb "tidewell.dev/homeport/proto/homeportv1"
+	"tidewell.dev/homeport/test/knownissue"
 )
 
 // reload forgets all that a restart would. The Bloom filters let every key through until the world next runs.
@@ -79,6 +80,21 @@ func TestAStepOfTheSecondReleaseEndsWhereItDid(t *testing.T) {
 	l.apply(replica.Entry{Data: codec.Encode(command)})
 	if seq := l.rowOf("newco").Seq; seq != limits.OverwrittenBytes/limits.RecordBytes {
 		t.Errorf("it replayed %d writes", seq)
+	}
+}
+
+// Both shards have the same disk and the same entry. In release 0.2.0 one had restarted before the step, and the other not.
+func TestAStepOfTheSecondReleaseIsAppliedAgainAsItWasAcknowledged(t *testing.T) {
+	knownissue.Stands(t, 701, `it had replayed \d+ writes, and after a restart \d+`)
+	steady, restarted := withAnUndoneTenant(t), withAnUndoneTenant(t)
+	restarted.reload()
+	step := &shardpb.ReplayClean{Step: &pb.ReplayStep{Order: 1}, Items: smallStrandedWrites}
+	command := &shardpb.Command{AfterFirstRelease: true, Body: &shardpb.Command_ReplayClean{ReplayClean: step}}
+	for _, l := range []*lone{steady, restarted} {
+		l.apply(replica.Entry{Data: codec.Encode(command)})
+	}
+	if want, got := steady.rowOf("newco").Seq, restarted.rowOf("newco").Seq; got != want {
+		t.Errorf("it had replayed %d writes, and after a restart %d", want, got)
 	}
 }
 

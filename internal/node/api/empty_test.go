@@ -16,6 +16,7 @@ import (
 
 	"tidewell.dev/homeport/internal/node/auth"
 	pb "tidewell.dev/homeport/proto/homeportv1"
+	"tidewell.dev/homeport/test/knownissue"
 )
 
 func TestNothingEmptyIsTakenForAbsentOverHTTP(t *testing.T) {
@@ -81,6 +82,29 @@ func TestAnEmptyGuardFromAStockProtobufLibraryIsRefused(t *testing.T) {
 		if codeOf(err) != want {
 			t.Errorf("%s got %v", text, err)
 		}
+	}
+}
+
+// In the schema of release 0.2.0 no text is optional, so a library does not send an empty one.
+func TestAnEmptyGuardFromTheSecondReleasesSchemaIsRefused(t *testing.T) {
+	knownissue.Stands(t, 930, "it has the very bytes of an operation with no guard")
+	file := protodesc.ToFileDescriptorProto((&pb.Op{}).ProtoReflect().Descriptor().ParentFile())
+	for _, message := range file.MessageType {
+		if message.GetName() == "Op" {
+			message.OneofDecl = nil
+			for _, field := range message.Field {
+				field.Proto3Optional, field.OneofIndex = nil, nil
+			}
+		}
+	}
+	schema := must(protodesc.NewFile(file, protoregistry.GlobalFiles)).Messages().ByName("Op")
+	encode := func(text string) string {
+		op := dynamicpb.NewMessage(schema)
+		must(0, prototext.Unmarshal([]byte(text), op))
+		return string(must(proto.Marshal(op)))
+	}
+	if encode(`key: "k" if_match: ""`) == encode(`key: "k"`) {
+		t.Error("it has the very bytes of an operation with no guard")
 	}
 }
 

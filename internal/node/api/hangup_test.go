@@ -2,12 +2,14 @@ package api
 
 import (
 	"context"
+	"io"
 	"net"
 	"testing"
 	"time"
 
 	"tidewell.dev/homeport/internal/node/auth"
 	pb "tidewell.dev/homeport/proto/homeportv1"
+	"tidewell.dev/homeport/test/knownissue"
 )
 
 func TestAGatewayGivesUpTheWritesOfACallerThatPipelinedAndHungUp(t *testing.T) {
@@ -32,6 +34,28 @@ func TestAGatewayGivesUpTheWritesOfACallerThatPipelinedAndHungUp(t *testing.T) {
 			t.Errorf("a further write was started after its caller had hung up (lean: %t)", isLean)
 		case <-time.After(200 * time.Millisecond):
 		}
+	}
+}
+
+// The test is the network. It holds a write until its caller has hung up, and then delivers the write first.
+func TestAWriteThatTheNetworkHeldDoesNotStartOnceItsCallerHasGone(t *testing.T) {
+	knownissue.Stands(t, 2, "the write has started")
+	forwarded := make(chan (<-chan struct{}), 1)
+	idle := &script{serve: func(*pb.Request, func(*pb.Response)) {}}
+	_, address := startGateway(t, scriptedUpstream{idle, forwarded}, true)
+	caller, network := net.Pipe()
+	go func() {
+		_, _ = caller.Write([]byte(plainPut + "Content-Length: 1\r\n\r\n1"))
+		_ = caller.Close()
+	}()
+	held := must(io.ReadAll(network))
+	onward := must(net.Dial("tcp", address))
+	defer onward.Close()
+	must(onward.Write(held))
+	select {
+	case <-forwarded:
+		t.Error("the write has started")
+	case <-time.After(20 * time.Second):
 	}
 }
 
