@@ -8,6 +8,7 @@ import (
 	"tidewell.dev/homeport/internal/core/shard/schema"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 	"tidewell.dev/homeport/internal/core/storage/engine"
+	"tidewell.dev/homeport/internal/release"
 )
 
 // idempotencyRecordKey returns what a write's idempotency record is kept under: its idempotency key, unless another write has that.
