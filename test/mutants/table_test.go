@@ -17,7 +17,7 @@ var mutants = []mutant{
 	},
 	{
 		"forward the requests of a rotated secret with the new one",
-		[]edit{{"../gateway/callers.go", "c.byHash[hash] = &caller{token, ", "for _, old := range c.byHash {\nif old.credential.Tenant == told.GetTenant() {\nold.token = token\n}\n}\nc.byHash[hash] = &caller{token, "}},
+		[]edit{{"../gateway/callers.go", "c.byHash[hash] = &caller{token: token, ", "for _, old := range c.byHash {\nif old.credential.Tenant == told.GetTenant() {\nold.token = token\n}\n}\nc.byHash[hash] = &caller{token: token, "}},
 		catcher{"test/gateway", "TestCallersShareConnectionsAndNothingElse"},
 	},
 	{
