@@ -8,6 +8,6 @@
 
 **Cost.** Such a re-seed shortens its shard's retention once, as a deletion does. A deletion that has said `purged` goes on saying so meanwhile.
 
-**Test.** The seed. No story has it, so another change of timing could hide a return of this bug.
+**Tests.** The seed, and `TestAWriteThatIsSalvagedAfterItsTenantsPurgeIsPurgedToo`, which has a planted bug.
 
 **Found by** the simulator.

@@ -11,6 +11,9 @@ var waysMutants = []mutant{
 	oneEdit("end a loss before the lapse that it stands for",
 		"shard/mirror/losses.go", "s.mirror.lease.DoubtedDowntime().GetToUnixMs()", "0",
 		catcher{"test/stories/copies", "TestALapseIsNotListedLateBecauseASlowCalendarDatedTheLossThatCoveredIt"}),
+	oneEdit("purge no salvaged write of a deleted tenant",
+		"shard/apply/reseed.go", "c.Allows(release.SalvageRenewsPurge)", "!c.Allows(release.SalvageRenewsPurge)",
+		catcher{deletionStories, "TestAWriteThatIsSalvagedAfterItsTenantsPurgeIsPurgedToo"}),
 }
 
 func init() { mutants = append(mutants, waysMutants...) }

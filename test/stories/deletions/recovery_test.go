@@ -183,6 +183,25 @@ func TestARegionOnDisksFromBeforeTheDeletionIsPurgedAgain(t *testing.T) {
 	awaitCleanFiles(c)
 }
 
+// East has gone on without a write, so two copies of its old disks each hand that over. West has erased it by the second.
+func TestAWriteThatIsSalvagedAfterItsTenantsPurgeIsPurgedToo(t *testing.T) {
+	c := withAcme(t)
+	c.Attend()
+	c.Strand("acme", secretPut("acme", "stranded"))
+	old, copied := c.Disks(East), c.Disks(East)
+	c.Heal()
+	for _, disks := range [][]*memfs.FS{nil, copied} {
+		c.RestartWith(East, disks)
+		c.Converge()
+	}
+	Equal(c, "the stranded writes", len(c.Ledger(West)), 1)
+	awaitPurge(c, deleteAcme(c, West))
+	c.RestartWith(East, old)
+	c.Converge()
+	wantEmptyLedger(c)
+	awaitCleanFiles(c)
+}
+
 // West goes on from disks that have the first acme, on an operator's word. East has deleted that, and has a second.
 func TestASurvivorOnOldDisksDeletesTheTenantAgainAndKeepsItsSuccessor(t *testing.T) {
 	c := withAcme(t, TwoSites, longLogs)
