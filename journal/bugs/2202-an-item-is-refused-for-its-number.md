@@ -18,6 +18,6 @@ too. So the refusal stands, and a commit that resolves the item makes the order 
 
 1801 says that what only one of three *sound* disks has was never acknowledged. That is true, but here the disks are not sound. The checker still takes such a refusal for wrong.
 
-**Test.** `TestAnOrderThatOnlyOneDiskStillHasKeepsItsNumber`, which is expected to fail. The seed passes since timings have changed.
+**Test.** `TestAnOrderThatOnlyOneDiskStillHasKeepsItsNumber`, which is expected to fail. The seed comes and goes as timings change, so it has a test of its own, which may fail only in this way.
 
 **Found by** [fresh seeds](../findings/seeds-that-still-fail.md#not-traced).

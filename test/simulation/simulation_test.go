@@ -242,6 +242,22 @@ func TestRecoveryUnderLoad(t *testing.T) {
 
 func TestSeedsThatOnceFailed(t *testing.T) { runAll(t, keptSeeds(t)) }
 
+// Bug 2202 is open, and whether its seed meets it changes with every change of timing. A story shows it each time.
+func TestTheSeedOfAnItemThatIsRefusedForItsNumberShowsNothingElse(t *testing.T) {
+	const seed = 92001400271
+	result := Run(seed, slog.DiscardHandler)
+	ofAnotherBug := func(v history.Violation) bool {
+		needlessRefusal := strings.Contains(v.Summary, "a conflict that nothing accounts for") ||
+			strings.Contains(v.Summary, "cannot be replayed for its number")
+		return !needlessRefusal || !strings.Contains(v.String(), "number may have been given to another")
+	}
+	if result.Err != nil && result.Report != nil && result.Err.Error() == fmt.Sprint(result.Report.Err()) &&
+		!slices.ContainsFunc(result.Report.Violations, ofAnotherBug) {
+		t.Skip("ran, and failed as expected: bug 2202 is a known issue")
+	}
+	judge(t, seed, result)
+}
+
 // The standing word spares a run the waits and the vouches in which many of those seeds found their bugs.
 func TestSeedsThatOnceFailedWithoutAStandingWord(t *testing.T) {
 	for _, seed := range keptSeeds(t) {
