@@ -133,6 +133,9 @@ func sharedGroups(a, b *process) (shared []replica.GroupID) {
 	return shared
 }
 
+// firstMoments is how long a new leader of the directory lists no wait, since most end by themselves in that time.
+const firstMoments = 2 * time.Second
+
 // vouchForDoubted gives one word for the region, if the status asks for it. No group may need it but those in doubt.
 // It reports whether the region must then go on. One that was taken over need not, since no word is true for it.
 func (f *fault) vouchForDoubted(doubted []replica.GroupID) bool {
@@ -149,8 +152,17 @@ func (f *fault) vouchForDoubted(doubted []replica.GroupID) bool {
 		f.failf("groups %v wait to be confirmed, though only %v lost the power of two machines", waiting, doubted)
 	}
 	f.world.RunUntil(lease.Longest.WaitOut(), func() bool { return !f.anyNode(f.region, waitsOutOldLease) })
-	status := f.clients.ask(f.region, &pb.Request{Body: &pb.Request_Status{Status: &pb.StatusRequest{}}})
-	if !strings.Contains(strings.Join(status.Response.GetStatus().GetAlarms(), "\n"), "Or run `homeport recover`") {
+	var status *history.Call
+	asksForWord := func() bool {
+		status = f.clients.ask(f.region, &pb.Request{Body: &pb.Request_Status{Status: &pb.StatusRequest{}}})
+		return strings.Contains(strings.Join(status.Response.GetStatus().GetAlarms(), "\n"), "Or run `homeport recover`")
+	}
+	asks := asksForWord()
+	if !asks {
+		f.world.Run(firstMoments) // The directory's leader may be that new.
+		asks = asksForWord()
+	}
+	if !asks {
 		f.failf("groups %v wait for a word that the status does not ask for: %v", waiting, status)
 	}
 	word := f.clients.record(f.clients.ask(f.region, vouchFor("region")))
