@@ -25,6 +25,7 @@ lets it be listed as a possible loss, with no takeover, and lets an earlier prop
 `presumed_gone` says that a node got an empty disk under `vouch-after`: an unanswered write that only its former disk has may be filed.
 An `incomplete` item may lack its key, its deletes and any put that was replaced, but only if the region that wrote it lost its disks.
 Without `lost_disks`, an item of unknown outcome is allowed only for a call that may have been applied, and only if a possible loss names its tenant and was not yet listed when the call was sent, and its shard took no later write before that loss. It never stands in for an acknowledged write.
+What was safe may be undone by one region's `lost_disks` only if that region was a survivor, which only the simulator can rule out.
 `record` takes `lost_disks` and `false_word` as flags. It infers crashes, but knows of no cut unless you add the line.
 
 After a rival takeover (`false_word` or `rivals`), a write that was called `stranded` may survive, if the answer was

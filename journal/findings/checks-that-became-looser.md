@@ -67,9 +67,9 @@ A third model read the narrowed `givenUpWithoutLog`, and found it tied to one sh
 |---|---|---|
 | `forkChosenAgainst` | `recover --keep` undoes "even writes that both regions had", whichever side is kept | Stands. The write must be in the ledger |
 | `givenUpWithoutLog` | After `recover --keep`, only "what can be read" is filed | **Too wide.** It counted as lost disks, which switches off some twenty rules for every tenant of both regions. Two planted wrong answers passed: a final `stranded` for a write in force, and an item of another shard with no `before` (`TestAnAbandonedLogExcusesNothingOfAnother`). It now covers one shard, and only the loser's writes, reads and logs. Seed 1008000002 passes with that at `92c56d7e`; today it does not need the allowance |
-| `mayShareNumbersWithRival` | The API names rivals that each create a tenant, and says `guard` if a number *may* be another's | Stands. It asks only for a stranded creation and a false word or rivals, so a needless refusal could pass, but no wrong number |
+| `mayShareNumbersWithRival` | The API names rivals that each create a tenant, and says `guard` if a number *may* be another's | Stands. It asked only for a stranded creation and a false word or rivals, so a needless refusal could pass, but no wrong number. It has since been [narrowed](#narrowed-for-050) |
 | `checkNumbers` | The checker guesses a lost write's branch | **Too wide.** With any later false word, two *acknowledged* writes of one branch could share a number if one was lost. The other must now be an item that nobody was told of |
-| `wasCreatedAgainAfterRivals` | The guide to indexes says to define them again after the replay of a creation | **Too wide.** It excused every index of that tenant for good. One that was defined after the rivals had settled, or after the replay was seen, must now be there |
+| `wasCreatedAgainAfterRivals` | The guide to indexes says to define them again after the replay of a creation | **Too wide.** It excused every index of that tenant for good. One that was defined after the rivals had settled, or after the replay was seen, must now be there. Since [bug 2306](../bugs/2306-rival-takeovers-lost-an-index.md) it is gone |
 | `missesAnotherMachine`, `unheardUntil` | On such a word a group may go on without a machine, and then the region waits for an operator | Stand. They excuse only a wait, and every answer is still judged |
 | `byLaterRival` | A shard that abandoned its log wins against a later takeover | Stands. It is tied to that shard, and to an answer before it gave way |
 | `refillEmptied` | What an emptied item held is gone by design | Stands. Only for a closed item, and the earlier listing is judged in its place |
@@ -83,7 +83,7 @@ It also read the other changes to tests after `09e76b8f`.
 | Where | Verdict |
 |---|---|
 | The load generator's start ([bug 2000](../bugs/2000-a-benchmark-started-from-an-old-read.md)) | Not looser. The oracle is unchanged, and starts from a quorum read. A read without a token may be old, so the former start was wrong |
-| `TestADrainYieldsToTheOtherRegionsClients` | **Looser, by design.** Its cell now has no idle core. With idle cores a drain takes more than it did, and no test bounds what that costs the other region's clients |
+| `TestADrainYieldsToTheOtherRegionsClients` | **Looser, by design.** Its cell now has no idle core. With idle cores a drain takes more than it did, and no test bounded what that costs the other region's clients. [One does again](#narrowed-for-050) |
 | Two tests of the client that count reads have one replica, not three | Right. A stall now moves a read, so the count could differ. No assertion changed |
 | Schemathesis lets `getRecords`, `queryIndex` and `listCredentials` answer 400 to what their schemas allow | Right, since no schema knows which tokens and cursors are real. But a wrong 400 for any other parameter of those three would pass too |
 | The recorder keeps the outcome of a refused order | Right. An order of unknown outcome may have been applied, and a refusal that names no outcome is now a surprise |
@@ -113,21 +113,63 @@ A second reader, which was a model, went through the changes from `a0370cc6` to 
 | `test/mutants` | Two planted bugs in level 4's rule of overrides are gone | The rehearsal of the new rule hides them from their stories | **Too wide, and tightened.** That rule must still apply as 0.4.0 did. The logs of those stories are now applied again, which catches both. They are not in the table of planted bugs |
 | `replayed`, `outlooks` | A needless `guard`, on a field that a discarded or unforced item wrote | A guard does not hold on what both its own branch and somebody since the fork wrote ([2463](../bugs/2463-a-hidden-retry-met-a-guard.md)) | **Wider than the rule**, which also asks for that branch and that later write. Without it 1 of 20 seeds with stock fails. In those, all doubts together withhold 19 of 180 forecasts of a pass. No wrong replay can pass |
 | `followsGuardedAdd` | A needless `written`, after another branch's guarded add was replayed | [2460](../bugs/2460-a-later-branch-reopened-an-order.md) | **Wider than the rule**, which spares an item that only adds, or that merges other fields. No hidden conflict can pass |
-| `changeIndex` | A fault in a request about an index that has no key | Each has a key now | **Covers less.** No seed sends one without |
+| `changeIndex` | A fault in a request about an index that has no key | Each has a key now | **Covered less,** and is mended. One in four has no key |
 | `noneDue` | A record outlives its minute while an open item names it | 2302 | Stands. `checkSpared` demands that it stays, except after lost disks or a false word |
-| `noteWord` | An operator is needed after a word for the region | [2203](../bugs/2203-both-regions-wait-after-an-upgrade.md) | Stands. A machine must be missing then, and another must have restarted. It excuses only a wait |
+| `noteWord` | An operator is needed after a word for the region | [2203](../bugs/2203-both-regions-wait-after-an-upgrade.md) | Stands. A machine must be missing then, and another must have restarted. It excuses only a wait, which a second reader found necessary |
 | `failing_seeds_test.go` | Its five seeds are now kept as seeds that pass | Two bugs were mended | Stands. 2201 and 2202 are open, and each has a test that is expected to fail |
 | `TestTheKnownIssuesAreTheTestsThatAreExpectedToFail` | A bug under "Without a test" has none | That table is new | The others are checked as before. Its 13 rows are open bugs that still lack a test |
 | `TestExpiryGoesOnAfterAReseedAndALostOneIsNotFiled`, and the story of rivals that begin with an expiry | One clears the losses first, and the other proposes its own expiries | 2302 | Stand |
 | `TestANodeIsNotReadyWithoutAReplicaThatItShouldHold` | The node is ready until the leaver dies | [2353](../bugs/2353-a-routine-move-made-a-node-unready.md) | Stands. Both answers are demanded |
 | `TestAHandOverThatKeepsFailingIsTriedLessAndLess` | It drops only the invitations, and not all of Raft's messages | A hung leader now steps down | Stands. The bound is unchanged |
 | `TestAStandingWordSparesNoVoterAsAnotherIsFirstHeard` | The silent voter is killed | [2310](../bugs/2310-a-word-left-out-a-running-node.md) | Stands. No assertion changed |
-| `TestALeaderThatLargePacketsDoNotReach…` | It is expected to fail, and its planted bug is gone | Its fix stopped a region whose writes were all small, and was undone | Stands. The assertions are unchanged, and [2542](../bugs/2542-a-leader-that-large-packets-do-not-reach-stays.md) is open |
+| `TestALeaderThatLargePacketsDoNotReach…` | It is expected to fail, and its planted bug is gone | Its fix stopped a region whose writes were all small, and was undone | Stands. It now sends large writes for its ten seconds, where it was idle, since only the padding could find such a leader without them. The assertions are unchanged, and [2542](../bugs/2542-a-leader-that-large-packets-do-not-reach-stays.md) is open |
 | `backup.txtar` | Any epoch of 15 digits or more, where it was 6 | [2325](../bugs/2325-a-restore-repeated-numbers-and-epochs.md) | Stands. The epoch goes by the date |
 | `test/upgrade` | The query of a new index has `latest`, and 0.4.0's quota is set before the cut | The query is made through gateways too, and that release refuses a quota in a cut | Stand |
 
 The rest are as strict or stricter. The feed's lag has lost its second of slack and its exemption for pages that are behind. `hasStalledDisk`, `wasCreatedAgainAfterRivals` and the alarms that an upgrade might raise are gone.
 An acknowledged drop of an index must hold, and a later page of a list must say `trimmed` where it said `stranded`.
+
+A further model read the tests that `064d5e2c` and `c5c57305` changed, and found them as strict, but for the large writes above. In `064d5e2c` a superseded write that a restore cannot prove to be saved is now named, where it was taken for kept. The case of a write that was saved before it was stranded has moved to a test of its own.
+
+It also read the checker's changes from `a1cc5fa7` to `0836c6c4`.
+
+| Where | What can pass now | Verdict |
+|---|---|---|
+| `mayBeOfOtherHistory` | An acknowledged item shares a number with a lost write that the checker put on its branch | Stands. The item must have been sent after the other's answer with no higher `seq`, which one history cannot do. A false word is still needed |
+| `mayShareNumbers` | A number is given again after a move | Stands. The write that was left behind must be refused or discarded |
+| `checkScopedWrite` | A tenant's epoch is no higher than that of a namesake which was deleted after its first write | Stands. That one was a rival's, and no predecessor |
+| `checkLag` | An archive's page leaves a tenant that it names as damaged out of its lag | Stands. Other consumers' pages may not |
+| `checkSpared` | A record expires though an open item names it, if an item of that term needs it absent | **Wider than the rule,** since that item may have been closed before the expiry |
+
+## What this page had left out
+
+A review of `a0370cc6`, by a model, found these missing.
+
+| What | Now |
+|---|---|
+| Some 100 stories ran only at level 3 | [91 run at the newest level too](stories-at-the-shipped-level.md), and found three bugs |
+| The marked tests of 1081 and 1195 passed because `cae75611` had their operator start the dead node | See [1081](../bugs/1081-only-a-removed-voter-knew-of-its-removal.md) and [1195](../bugs/1195-a-directory-waits-for-seats-that-it-has-left.md) |
+| The marked test of 1141 was deleted, though the bug stood until an upgrade was finished | It is back, and fails at the newest level too after an operator's takeover |
+| 743, 1121 and 1220 became exceptions with no fix (`142cbb9a`) | Their tests still fail, under `knownissue.Stands`. [21](../bugs/21-the-ledger-was-given-writes-in-force.md) has joined them |
+| Clusters and attackers got [cores of their own](../decisions/cores-for-each-cluster.md), so CI meets starvation less often | Stands. The simulator's sick nodes and the stories of `health` starve nodes on purpose |
+| `seeLeader`: a lag need not count a write that a re-seed has taken from its log (`7324fca7`) | Justified |
+| `awaitsStock`: `earlier` comes before a later write to another record (`716e97ac`) | Justified. The guard must then fail |
+| `mayBeRetriedOutOfOrder`: a record is not as an item found it, if only its own branch's retries changed it (`082e24c1`) | Justified |
+| The current documents of an emptied item are not judged (`5deacf58`) | Justified. It has none |
+| `hiccupInCut` demands no write to a tenant whose creation is not safe (`305240ae`) | Justified |
+| A story's backlog rose from 250 to 1,000 (`69928e40`), and several stories gained waits | Justified |
+| `checkDefinitionsKept` and `mayBeUndone` were wide from the start | Narrowed, as follows |
+
+## Narrowed for 0.5.0
+
+Nobody else has read these.
+
+| Where | It excused | It now asks |
+|---|---|---|
+| `mayBeUndone` | Anything safe, before either region's loss of disks | That the region was a survivor when it answered, or that the other copy was lost or given up too, as for `both`. Rivals excuse as before. Only the simulator knows who was a survivor, so a recording of real processes is judged as before |
+| `checkDefinitionsKept` | Every request, in a run with any lost disks or false word | The same of each request, and rivals are no excuse. Two things still are, for a request to a survivor: its tenant's creation was stranded and not replayed, or a false word was in force and a survivor was asked the opposite |
+| `mayShareNumbersWithRival` | A refusal after rivals at any time, if a creation was stranded | That the rivals had not met before the write, and that the tenant was not made by replaying that creation |
+| `TestADrainOnIdleCoresHoldsUpTheOtherRegionsWritesForAMomentAtMost` | Nothing bounded it | At most 160 ms, which is the four windows that an idle core adds. The model adds 113 ms at worst, with two idle cores and rounds of 40 ms, and under 10 ms with one. Our first guess of 100 ms failed. Twice the windows fail too |
 
 ## The rules for guards, made as strict as the product's
 
@@ -142,3 +184,11 @@ Nobody else has read these.
 | `checkGuards` | From `9d6f73e9` it excused an add beneath a failed condition until an upgrade from 0.3.0 was finished, which this page left out. That hid a double restock. The excuse went with [2308](../bugs/2308-a-replay-made-a-guard-true-again.md) |
 
 They are still wider than the product for a retried item, which casts doubt on all that it wrote, and after rivals or lost disks, when a discarded one does too.
+
+## A wait that the status did not yet ask about
+
+`vouchForDoubted` demanded that the status ask for a word 3 s after a hiccup. In seeds 60008502692 (at `21f2bb02`) and 20062000501327 (at `999ed928`) the directory had by then had a leader for only 1.6 and 1.4 s. A new leader lists no wait for 2 s, by design, so the test was wrong. If the status does not ask, it is now read once more, 2 s later. Both seeds then pass at those commits. Nobody else has read this.
+
+## The seed of bug 2202
+
+Seed 92001400271 was kept as one that passes, though [its bug](../bugs/2202-an-item-is-refused-for-its-number.md) is open. A change of timing brought the refusal back. The seed still runs, and is reported as a known issue if that refusal is all that is wrong. The checker excuses it in no other seed. Nobody else has read this.

@@ -170,11 +170,14 @@ func (t *tenant) traceMayBeLost(region pb.Region, at time.Duration) bool {
 // forkChosenAgainst reports whether a write is in the ledger because a region went on from disks that lacked it, and an
 // operator kept that side of the fork after a call. That may be the writer's own region, if copies took its place.
 func (c *checker) forkChosenAgainst(w *write, after *Call) bool {
-	keepsOldDisks := func(call *Call) bool {
+	return w.fate == stranded && c.keptOldDisks(after)
+}
+
+func (c *checker) keptOldDisks(after *Call) bool {
+	return slices.ContainsFunc(c.calls, func(call *Call) bool {
 		chose := call.Request.GetVouch().GetFor() == "fork" && !call.NotApplied()
 		return chose && call.End >= after.Start && c.disksLostIn(call.Region, after.Start)
-	}
-	return w.fate == stranded && slices.ContainsFunc(c.calls, keepsOldDisks)
+	})
 }
 
 // mayHaveDroppedUndo reports whether a write's shard was a survivor that abandoned its log, and then lost to a rival.
@@ -205,7 +208,32 @@ func (c *checker) rivalMayFollow(at time.Duration) bool {
 // mayBeUndone reports whether an operator's override or lost disks may have undone something that was safe when a call
 // was answered.
 func (c *checker) mayBeUndone(call *Call) bool {
-	return c.disksLostSince(call.Start) || c.rivalMayFollow(call.Start) || c.during(GivenUp, call.Start, forever) != nil
+	return c.everyCopyMayBeLost(call) || c.rivalMayFollow(call.Start) || c.during(GivenUp, call.Start, forever) != nil
+}
+
+// everyCopyMayBeLost reports whether lost disks may have taken something that was safe when a call was answered. One
+// region's are enough only if it was a survivor, or if an operator then gave the other's copy up.
+func (c *checker) everyCopyMayBeLost(call *Call) bool {
+	takesAll := func(region pb.Region) bool {
+		return c.disksLostIn(region, call.Start) && c.mayHaveBeenSurvivor(region, call) ||
+			c.bothCopiesGivenUp(region, call.Start)
+	}
+	return c.disksLostSince(call.Start) && (slices.ContainsFunc(regions[:], takesAll) || c.keptOldDisks(call))
+}
+
+// EveryCopyMayBeLost returns a test of whether lost disks may have taken what an answer had called safe.
+func (h *History) EveryCopyMayBeLost() func(*Call) bool { return newChecker(h).everyCopyMayBeLost }
+
+// MayBeBySurvivor reports whether either region may have been a survivor during a call.
+func (h *History) MayBeBySurvivor(call *Call) bool {
+	c := checker{survivorAt: h.SurvivorAt}
+	return c.mayHaveBeenSurvivor(pb.East, call) || c.mayHaveBeenSurvivor(pb.West, call)
+}
+
+// mayHaveBeenSurvivor allows for the time between two looks at the region.
+func (c *checker) mayHaveBeenSurvivor(region pb.Region, call *Call) bool {
+	meanwhile := func(at time.Duration) bool { return call.Start-time.Second <= at && at <= call.End+time.Second }
+	return c.survivorAt == nil || slices.ContainsFunc(c.survivorAt[region], meanwhile)
 }
 
 // partlyKnown reports whether the tenant may have had writes that the history does not show.

@@ -30,13 +30,14 @@ type checker struct {
 	safeSince time.Duration
 	// abandonedUntil is as in the History.
 	abandonedUntil map[string]time.Duration
+	// survivorAt is as in the History.
+	survivorAt map[pb.Region][]time.Duration
 	// reused has the names that deletions.go judges, and lives their tenants, by creation.
 	reused map[string]bool
 	lives  map[uint64]*life
 }
 
-// Check judges a history that ends with the observations of Observe. It does not change it.
-func Check(h *History) *Report {
+func newChecker(h *History) *checker {
 	c := &checker{
 		Report:  &Report{Broken: map[Rule]int{}, Calls: len(h.Calls), Faults: len(h.Faults)},
 		calls:   slices.Clone(h.Calls),
@@ -47,6 +48,13 @@ func Check(h *History) *Report {
 	slices.SortStableFunc(c.calls, func(a, b *Call) int { return cmp.Compare(a.Start, b.Start) })
 	slices.SortStableFunc(c.faults, func(a, b *Fault) int { return cmp.Compare(a.Start, b.Start) })
 	c.abandonedUntil = h.AbandonedUntil
+	c.survivorAt = h.SurvivorAt
+	return c
+}
+
+// Check judges a history that ends with the observations of Observe. It does not change it.
+func Check(h *History) *Report {
+	c := newChecker(h)
 	if !c.gatherFinalStates() {
 		return c.Report
 	}

@@ -32,7 +32,7 @@ func judge(t *testing.T, change func(*story)) *Report {
 	if err != nil {
 		t.Fatal(err)
 	}
-	h.AbandonedUntil = s.AbandonedUntil // No file keeps it.
+	h.AbandonedUntil, h.SurvivorAt = s.AbandonedUntil, s.SurvivorAt // No file keeps them.
 	return Check(h)
 }
 

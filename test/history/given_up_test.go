@@ -43,6 +43,17 @@ var allowancesForGivingUp = map[string]allowance{
 		func(s *story) { s.get(pb.West, "a", "", found("3", "etag-1.3")) },
 		[]func(*story){suffers(LostDisks, "east"), keeps(pb.East)},
 	},
+	"a safe write goes with a survivor's disks": {
+		ruleSafe,
+		func(s *story) {
+			s.a3.Request.GetCommit().Safe = true
+			s.SurvivorAt = map[pb.Region][]time.Duration{}
+		},
+		[]func(*story){
+			suffers(LostDisks, "east"),
+			func(s *story) { s.SurvivorAt[pb.East] = []time.Duration{s.a3.Start} },
+		},
+	},
 	"a trimmed write is filed from its records": {
 		ruleSaved,
 		func(s *story) {

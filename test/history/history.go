@@ -35,6 +35,9 @@ type History struct {
 	// AbandonedUntil has, by a log's name, when its shard was last seen to have given up the undos of writes that the other
 	// region lacks. Only the simulator can see that, and no file keeps it.
 	AbandonedUntil map[string]time.Duration
+	// SurvivorAt has each time at which a region was seen to be the other's survivor. Only the simulator can see that. If
+	// it is nil, a region may always have been one.
+	SurvivorAt map[pb.Region][]time.Duration
 }
 
 // Call is one attempt at one request. A retry is another call.

@@ -170,7 +170,16 @@ func (t *tenant) mayHaveBeenOnOneDisk(w *write) bool {
 // mayShareNumbersWithRival reports whether an item is refused for its number, and is of a tenant that the loser of rival
 // takeovers created. The winner's tenant of that name counts from 1 too.
 func (t *tenant) mayShareNumbersWithRival(w *write) bool {
-	return heldByItsNumber(w.item) && t.mayBeOfUndoneCreation(w) && len(t.creations) > 0 && t.rivalMayFollow(0)
+	hasTwoOrigins := len(t.creations) > 0 && !t.isReplayOfItsOnlyCreation()
+	return heldByItsNumber(w.item) && t.mayBeOfUndoneCreation(w) && hasTwoOrigins && t.rivalMayFollow(w.sent)
+}
+
+// isReplayOfItsOnlyCreation reports whether the tenant was made from the ledger's one creation. Only force replays one
+// into a tenant that exists.
+func (t *tenant) isReplayOfItsOnlyCreation() bool {
+	forces := func(call *Call) bool { return call.Request.GetResolve().GetForce() }
+	return len(t.creations) == 1 && t.hasCreation(pb.StrandedState_STRANDED_STATE_REPLAYED) &&
+		!slices.ContainsFunc(t.resolves[t.creations[0].Id], forces)
 }
 
 // checkNoGaps demands that each sequence of the surviving writes begins at 1 and rises by one, unless the tenant's

@@ -190,3 +190,8 @@ func (r *run) isInForce(x *history.Expiry) bool {
 	probe := &pb.GetTenantRequest{Tenant: x.Tenant, After: &x.Token}
 	return r.clients.ask(pb.East, &pb.Request{Body: &pb.Request_GetTenant{GetTenant: probe}}).OK()
 }
+
+func (r *run) lostDisksOrHadFalseWord() bool {
+	lossy := func(f *history.Fault) bool { return f.Kind == history.LostDisks || f.Kind == history.FalseWord }
+	return slices.ContainsFunc(r.history.Faults, lossy)
+}

@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 
 	"tidewell.dev/homeport/internal/limits"
@@ -9,15 +10,16 @@ import (
 	"tidewell.dev/homeport/test/history"
 )
 
-// checkIndexes runs once the faults are over. Every build and every drop must end, and no acknowledged definition may be gone.
+// checkIndexes runs once the faults are over. Every build and every drop must end.
 // It then reads each index whole in both regions, for the checker to compare with the records.
 func (r *run) checkIndexes() {
 	if !r.clients.market.Indexed {
 		return
 	}
+	r.indexed = nil
 	for _, region := range regions {
 		for _, t := range r.awaitIndexes(region) {
-			r.checkDefinitionsKept(t)
+			r.indexed = append(r.indexed, t)
 			for _, x := range t.Indexes {
 				if x.State != pb.IndexReady {
 					continue
@@ -52,31 +54,43 @@ func (r *run) awaitIndexes(region pb.Region) (tenants []*pb.Tenant) {
 	return tenants
 }
 
-func (r *run) lostDisksOrHadFalseWord() bool {
-	lossy := func(f *history.Fault) bool { return f.Kind == history.LostDisks || f.Kind == history.FalseWord }
-	return slices.ContainsFunc(r.history.Faults, lossy)
-}
-
 // checkDefinitionsKept demands that each acknowledged definition or drop holds, unless the opposite may have come
-// later.
+// later. It follows the final reading of the ledger.
 func (r *run) checkDefinitionsKept(t *pb.Tenant) {
-	if r.lostDisksOrHadFalseWord() {
-		return
-	}
+	mayBeLost := r.history.EveryCopyMayBeLost()
 	for _, call := range r.history.Calls {
 		name, defines := indexAskedOf(t, call)
-		if name == "" || !call.OK() || defines == (t.Index(name) != nil) {
+		if name == "" || !call.OK() || defines == (t.Index(name) != nil) || mayBeLost(call) || r.mayBeForNamesake(t, call) {
 			continue
 		}
 		mayReverse := func(other *history.Call) bool {
 			otherName, otherDefines := indexAskedOf(t, other)
-			mayBeLater := !other.NotApplied() && (!other.OK() || other.End >= call.Start)
+			// Rivals' requests go by their terms, whichever came first.
+			byRival := r.excused(call.End) && r.history.MayBeBySurvivor(other)
+			mayBeLater := !other.NotApplied() && (!other.OK() || other.End >= call.Start || byRival)
 			return otherName == name && otherDefines != defines && mayBeLater
 		}
 		if !slices.ContainsFunc(r.history.Calls, mayReverse) {
 			r.failf("an acknowledged request about an index has been undone: %v", call)
 		}
 	}
+}
+
+// mayBeForNamesake reports whether a survivor may have answered for a tenant of its own, which was stranded and has not
+// been replayed.
+func (r *run) mayBeForNamesake(t *pb.Tenant, call *history.Call) bool {
+	unmade := map[string]bool{}
+	for _, other := range r.history.Calls {
+		items := other.Response.GetListStranded().GetItems()
+		for _, item := range append(slices.Clip(items), other.Response.GetResolved()) {
+			if item.GetTenant() == t.Name && item.IsCreation() {
+				state := item.State
+				unmade[item.Id] = state == pb.StrandedState_STRANDED_STATE_OPEN ||
+					state == pb.StrandedState_STRANDED_STATE_DISCARDED
+			}
+		}
+	}
+	return slices.Contains(slices.Collect(maps.Values(unmade)), true) && r.history.MayBeBySurvivor(call)
 }
 
 // indexAskedOf returns the name of the tenant's index that a call defines or drops, or "".

@@ -98,7 +98,10 @@ func (r *run) watch() {
 		r.noteAbandonedLogs(p)
 		v, other := p.core.Vitals(), p.region().Other()
 		r.noteReplicas(p, v.Replicas)
-		p.sinceRest.ruled = p.sinceRest.ruled || v.Standing.Deposed == other
+		if v.Standing.Deposed == other {
+			p.sinceRest.ruled = true
+			r.history.SurvivorAt[p.region()] = append(r.history.SurvivorAt[p.region()], r.world.Now())
+		}
 		if t := (takeover{other, v.Standing.Term}); v.Standing.OldLeaseExpired && r.oldLeaseExpired[t] == 0 {
 			r.oldLeaseExpired[t], r.latest[p.region()] = r.world.Now(), max(r.latest[p.region()], t.term)
 			r.tookOver[p.region()] = append(r.tookOver[p.region()], leaseExpiry{at: r.world.Now(), term: t.term, epochBumps: v.Standing.EpochBumps})

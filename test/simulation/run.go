@@ -112,7 +112,9 @@ type run struct {
 	regionLost pb.Region
 	// leapt is how far all clocks have leapt ahead of the history's. See aging.go.
 	leapt time.Duration
-	errs  []error
+	// indexed has each tenant as each region showed it, once all work on indexes had ended.
+	indexed []*pb.Tenant
+	errs    []error
 }
 
 // drawRun returns the cluster of one seed, which has yet to be formed.
@@ -187,6 +189,9 @@ func (r *run) through(ordeals ...func()) (result Result) {
 	judge := func() {
 		r.checkFences()
 		r.checkBothWrites()
+		for _, t := range r.indexed {
+			r.checkDefinitionsKept(t)
+		}
 		result.Report = history.Check(r.history)
 		if err := result.Report.Err(); err != nil {
 			r.errs = append(r.errs, err)
@@ -213,7 +218,9 @@ func (r *run) through(ordeals ...func()) (result Result) {
 func newRun(seed uint64, logs slog.Handler, draw func(*rand.Rand) setting) *run {
 	r := &run{
 		seed: seed, world: sim.NewWorld(seed), plan: rand.New(rand.NewPCG(seed, 1)),
-		history:  &history.History{AbandonedUntil: map[string]time.Duration{}},
+		history: &history.History{
+			AbandonedUntil: map[string]time.Duration{}, SurvivorAt: map[pb.Region][]time.Duration{},
+		},
 		diskLost: map[pb.Region]bool{}, destroyed: map[pb.Region]*process{},
 		truth: newTruth(), keptDown: map[pb.Region]int{}, harm: map[pb.Region]*harm{},
 		fences: fences{

@@ -50,11 +50,14 @@ func (m *Market) tickets() (ops []*pb.Op) {
 	return ops
 }
 
-// changeIndex mostly defines one.
+// changeIndex mostly defines one, and mostly has an idempotency key.
 func (m *Market) changeIndex() *pb.Request {
 	tenant, x := m.tenants[m.skewed(len(m.tenants))].name, m.anyIndex()
 	m.serial++
 	key := new(fmt.Sprint("index-", m.serial))
+	if m.serial%4 == 0 {
+		key = nil
+	}
 	if x.Name != "by-lot" && m.chance(0.2) {
 		drop := &pb.DeleteIndexRequest{Tenant: tenant, Name: x.Name, IdempotencyKey: key}
 		return &pb.Request{Body: &pb.Request_DeleteIndex{DeleteIndex: drop}}
