@@ -1,6 +1,10 @@
 # 192. A shard's former machines wrote beside their successors
 
-**The last fix.** [A lease is given to a history](../decisions/a-lease-is-given-to-a-history.md). Former machines are in a retired history, whatever their addresses and disks, and get no grant. `directory/former.go` and the wait for a voter's disk are gone, with the stops and the alarm that they caused. Four marked tests pass unchanged. That of the alarm became `TestAShardGoesOnThoughOneOfItsNodesCannotReachTheDirectorysLeader`. The rest of this page is what came before.
+**The last fix.** [A lease is given to a history](../decisions/a-lease-is-given-to-a-history.md). Former machines are in a retired history, whatever their addresses and disks, and get no grant. `directory/former.go` and the wait for a voter's disk are gone, with the stops and the alarm that they caused. Four marked tests pass unchanged. That of the alarm became `TestAShardGoesOnThoughOneOfItsNodesCannotReachTheDirectorysLeader`. That also covers what this page ends by calling not covered. `TestFormerMachinesThatCannotKnowOfTheirSuccessorsDoNotWrite` has them lose their saved maps, or be added at their addresses, and passes with no further change.
+So do `TestOneSetOfMachinesAtTheSameAddressesWritesThoughTheCalendarsAreWrong` and `TestTwoSetsAtTheSameAddressesCostWestOnlyTime`. A first form of the last gave each of West's messages to both machines of an address.
+The former one's refusal then passed for its successor's, and `both` writes through West failed for as long as it ran. A connection reaches one machine, so the story now alternates between them.
+
+The rest of this page is what came before.
 
 **How it showed.** Two or three of a shard's machines were cut off, and their nodes were started on others, on empty disks. The directory stayed up. The former machines then reached it, and wrote for as long as they did not reach the rest.
 With three replaced, they wrote under epoch 1 while West wrote under 2. With two, they gave out the same epoch and `seq` as their successors, and those writes were in no ledger and no loss window.

@@ -181,6 +181,40 @@ func TestFormerMachinesThatHearTheDirectoryAsTheyStartDoNotWrite(t *testing.T) {
 }
 
 // demandNothingOf asks former machines that reach neither West nor their successors' history for writes, and for a confirmed read.
+// Either way a former machine cannot see that its name has been elsewhere.
+func TestFormerMachinesThatCannotKnowOfTheirSuccessorsDoNotWrite(t *testing.T) {
+	for name, hide := range map[string]func(*Cluster, *Node){
+		"they have lost their cluster maps": func(c *Cluster, n *Node) {
+			n.Crash()
+			if err := n.Disk.Remove("data/charts"); err != nil {
+				c.Fatal(err)
+			}
+			c.StartNode(East, n, n.Disk)
+		},
+		"an operator adds them at their addresses": func(c *Cluster, n *Node) {
+			add := &pb.ChangeNodeRequest{Name: n.Name, Change: "add", Peer: n.Peer.Address}
+			seat := slices.IndexFunc(c.Nodes[East], LeadsDirectory)
+			answer := c.DoAt(c.Nodes[East][seat], &pb.Request{Body: &pb.Request_ChangeNode{ChangeNode: add}})
+			Equal(c, "that it is added", answer.GetDone() != nil, true)
+		},
+	} {
+		for _, replaced := range []int{2, 3} {
+			t.Run(fmt.Sprint(name, ", ", replaced), func(t *testing.T) {
+				c := NewClusterOf(t, 6)
+				tenant, former, seats := outliveSuccessors(c, replaced)
+				c.Run(10 * time.Second)
+				for _, n := range former {
+					hide(c, n)
+				}
+				c.Blocked = func(from, to machine.Peer) bool {
+					return IsAt(former, from) != IsAt(former, to) && !IsAt(seats, from) && !IsAt(seats, to)
+				}
+				demandNothingOf(c, tenant, former, 30*time.Second)
+			})
+		}
+	}
+}
+
 func demandNothingOf(c *Cluster, tenant string, former []*Node, d time.Duration) {
 	c.Helper()
 	var acknowledged, confirmed bool

@@ -239,3 +239,42 @@ func TestWestDoesNotTakeOverForFormerMachinesAtTheSameAddresses(t *testing.T) {
 	c.Must(East, Put(tenant, "x", "1", ""))
 	Equal(c, "the owner, as West has it", c.Tenant(West, tenant).GetOwner(), East)
 }
+
+// As with a real connection, each of West's messages reaches only one of the two machines at an address.
+func TestTwoSetsAtTheSameAddressesCostWestOnlyTime(t *testing.T) {
+	c := NewClusterOf(t, 6)
+	tenant, former := c.TenantApartFromTheDirectory(East)
+	c.Create(tenant, East)
+	c.Run(5 * time.Second)
+	var reached []*Node
+	replaceAtTheSameAddresses(c, former, &reached)
+	c.Run(30 * time.Second)
+	c.Must(West, Move(East, tenant))
+	c.AwaitOwner(tenant, East)
+	c.Run(5 * time.Second)
+	reached = c.Nodes[West]
+	route := c.Route
+	c.Route = func(from *sim.Machine, to machine.Peer) []*sim.Machine {
+		targets := route(from, to)
+		if len(targets) > 1 {
+			return targets[int(c.Now()/(700*time.Millisecond))%2:][:1]
+		}
+		return targets
+	}
+	answers := map[string]*pb.Error{}
+	for i := range 20 {
+		key := fmt.Sprint(i)
+		answers[key] = c.Do(West, InBoth(tenant, key)).GetError()
+		c.Run(300 * time.Millisecond)
+	}
+	for _, n := range former {
+		n.Kill()
+	}
+	c.Converge()
+	for key, refusal := range answers {
+		if !refusal.GetOutcomeUnknown() {
+			Equal(c, "that "+key+" is in force", c.InForce(West, tenant, key), refusal == nil)
+		}
+	}
+	c.Must(West, InBoth(tenant, "last"))
+}
