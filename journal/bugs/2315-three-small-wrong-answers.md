@@ -12,6 +12,6 @@ The test is `TestNumbersPassATakeoverAndNoMoveHoweverManyFollow`.
 
 To note the shard's term beside the last number would have been less code. But a raise comes in the same term as its takeover, and to miss one could give a number twice.
 
-**Cost.** A move reads each tenant's history once more. A tenant's very first number is still not 1 if 32 moves came before it, in a shard that has had a takeover, since a tenant with no numbers stores nothing.
+**Cost.** A move reads each tenant's history once more. The same gap before a tenant's very first number is [2703](2703-a-first-number-after-many-moves.md).
 
 **Found by** a model, testing on real processes.

@@ -12,6 +12,9 @@ var knownRowMutants = []mutant{
 	oneEdit("quota: know a key's value by 23 bits",
 		"shard/apply/quota_change.go", "e.ExactQuota = exact", "",
 		catcher{"test/stories/takeovers", "TestNoOtherValuePassesForAQuotasRepeat"}),
+	oneEdit("numbers: let no move catch up a tenant that has taken none",
+		"shard/apply/numbers.go", " || now.Shift == 0", "",
+		catcher{"test/stories/ordering", "TestTheFirstNumberIsOneHoweverManyMovesCameBefore"}),
 }
 
 func init() { mutants = append(mutants, knownRowMutants...) }

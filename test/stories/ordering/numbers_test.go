@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"tidewell.dev/homeport/internal/core/shard/numbering"
 	"tidewell.dev/homeport/internal/limits"
 	"tidewell.dev/homeport/internal/machine"
 	"tidewell.dev/homeport/internal/vfs/memfs"
@@ -312,4 +313,46 @@ func TestNumbersPassATakeoverThatStrandsACatchUp(t *testing.T) {
 	c.BringBack(East)
 	c.Done(West, c.Begin(West, Move(East, "acme")), 1)
 	wantAbove(c, lastNumber(c, East, order("last")), survivors)
+}
+
+func TestTheFirstNumberIsOneHoweverManyMovesCameBefore(t *testing.T) {
+	c := NewCluster(t, WithOneLog)
+	c.Create("earlier", East)
+	c.Strand("earlier")
+	c.BringBack(East)
+	c.Create("acme", East)
+	for range 20 {
+		c.Done(East, c.Begin(East, Move(West, "acme")), 1)
+		c.Done(West, c.Begin(West, Move(East, "acme")), 1)
+	}
+	Equal(c, "the first number", lastNumber(c, East, order("a")), 1)
+	c.Converge()
+}
+
+func TestATenantThatHasOnlyMovedPassesItsStrandedFirstNumber(t *testing.T) {
+	c := shop(t)
+	for range 20 {
+		c.Done(East, c.Begin(East, Move(West, "acme")), 1)
+		c.Done(West, c.Begin(West, Move(East, "acme")), 1)
+	}
+	c.Strand("acme", order("a"))
+	wantAbove(c, lastNumber(c, West, order("b")), 1)
+	c.BringBack(East)
+}
+
+func TestATenantThatIsRestoredIn2040GivesNumbersAfterARecovery(t *testing.T) {
+	knownissue.Expect(t, 2702, "has reached 2.53")
+	c := NewCluster(t, WithOneLog, TwoSites)
+	c.Create("acme", East)
+	c.StoppedDate = time.Date(2040, 1, 1, 0, 0, 0, 0, time.UTC)
+	restore, today := take(1, ""), c.Today().UnixMilli()
+	restore.GetCommit().Ops[0].Next.RestoresAbove = numbering.AfterRestore(0, today, today)
+	c.Must(East, restore)
+	c.Must(East, order("a"))
+	c.Converge()
+	east, west := c.Disks(East), c.Disks(West)
+	c.RestartWith(East, east)
+	c.RestartWith(West, west)
+	c.Recover()
+	c.Must(East, order("b"))
 }

@@ -268,7 +268,7 @@ func (ef *effects) retractHandover(c *Change, h *shardpb.Handover) {
 	t.Owner = h.WasOwner
 	t.Epoch = h.WasEpoch
 	if h.Numbers != nil {
-		c.store(c.Named(schema.Sequences, h.Tenant), h.Numbers.Was)
+		c.putNumbersBack(h.Tenant, h.Numbers)
 	}
 	c.inheritIndexing(h.Tenant, t)
 	t.ImportedEpochs -= h.ImportedEpochs

@@ -105,13 +105,17 @@ func (c *Change) retractNumbers(e *shardpb.Entry) {
 	if e.Numbers == nil {
 		return
 	}
-	if key := c.Named(schema.Sequences, e.Tenant); e.Numbers.Was == nil {
-		c.delete(key)
-	} else {
-		c.store(key, e.Numbers.Was)
-	}
+	c.putNumbersBack(e.Tenant, e.Numbers)
 	for _, count := range e.Numbers.Counts {
 		c.setCount(e.Tenant, count.Sequence, count.Was)
+	}
+}
+
+func (c *Change) putNumbersBack(tenant string, change *shardpb.NumbersChange) {
+	if key := c.Named(schema.Sequences, tenant); change.Was == nil {
+		c.delete(key)
+	} else {
+		c.store(key, change.Was)
 	}
 }
 
@@ -131,7 +135,7 @@ const epochsBeforeCatchingUp = rules.EpochsShown / 2
 
 // catchUpNumbers is for the handover of a move that has yet to be appended.
 func (c *Change) catchUpNumbers(h *shardpb.Handover) {
-	if !c.Allows(release.NumbersFollowMoves) {
+	if !c.Allows(release.NumbersFollowMoves) || h.Tenant == keyspace.Uncreated {
 		return
 	}
 	history := c.EpochChanges(h.Tenant)
@@ -139,7 +143,9 @@ func (c *Change) catchUpNumbers(h *shardpb.Handover) {
 		return
 	}
 	was, now := c.NumbersOf(h.Tenant, c.current(h.Tenant), c.ShardState)
-	if was != nil && was.Epoch < history[len(history)-epochsBeforeCatchingUp].Epoch {
+	// A tenant that has yet to take a number is caught up only while its first would be 1.
+	matters := numbering.Highest(was) != 0 || now.Shift == 0
+	if matters && was.GetEpoch() < history[len(history)-epochsBeforeCatchingUp].Epoch {
 		h.Numbers = &shardpb.NumbersChange{Was: was, Now: now}
 	}
 }

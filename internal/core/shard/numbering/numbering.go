@@ -126,7 +126,7 @@ func NoteDelivery(n *shardpb.Numbers, here pb.Region, delivered uint64) {
 }
 
 // Highest returns a number that none of the tenant's sequences has passed.
-func Highest(n *shardpb.Numbers) uint64 { return n.Shift + n.Given }
+func Highest(n *shardpb.Numbers) uint64 { return n.GetShift() + n.GetGiven() }
 
 // restoreMargin is for what a tenant was given while its backup was being taken.
 const restoreMargin = 10_000_000_000

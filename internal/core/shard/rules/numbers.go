@@ -33,7 +33,10 @@ func (s *Source) HighestNumber(tenant string, t *keyspace.Row, logs *ownership.S
 	if s.Get(s.Named(schema.Sequences, tenant)) == nil {
 		return new(uint64)
 	}
-	_, now := s.NumbersOf(tenant, t, logs)
+	stored, now := s.NumbersOf(tenant, t, logs)
+	if numbering.Highest(stored) == 0 { // Only moves have stored it.
+		return new(uint64)
+	}
 	return new(numbering.Highest(now))
 }
 
