@@ -25,7 +25,7 @@ type tokens struct {
 type write struct {
 	token            string
 	epoch, span, seq uint64
-	// onlyAPlace is set if it is no write of this client's, and only stands for earlier ones.
+	// onlyAPlace is set if it has replaced a stranded write. It may be anybody's, and only stands for earlier ones.
 	onlyAPlace bool
 }
 
@@ -39,6 +39,12 @@ func (w write) region() pb.Region {
 
 // standsFor reports whether w survives only if the other write does, and then comes no earlier.
 func (w write) standsFor(other write) bool {
+	if other.onlyAPlace {
+		return w.epoch >= other.epoch && w.seq > 0
+	}
+	if w.onlyAPlace {
+		return false
+	}
 	return w.epoch == other.epoch && w.span == other.span && w.seq >= other.seq
 }
 
@@ -68,7 +74,7 @@ func (t *tokens) rememberChange(tenant string, made *pb.CommitResponse) {
 	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.keep(tenant, write{token: made.Token, epoch: made.Epoch, seq: made.Seq, onlyAPlace: true})
+	t.keep(tenant, write{token: made.Token, epoch: made.Epoch, seq: made.Seq})
 }
 
 func (t *tokens) add(tenant string, w write) {
@@ -79,7 +85,9 @@ func (t *tokens) add(tenant string, w write) {
 
 func (t *tokens) keep(tenant string, w write) {
 	writes := append(slices.DeleteFunc(slices.Clone(t.written[tenant]), w.standsFor), w)
-	slices.SortStableFunc(writes, func(a, b write) int { return cmp.Or(cmp.Compare(a.epoch, b.epoch), cmp.Compare(a.seq, b.seq)) })
+	slices.SortFunc(writes, func(a, b write) int { // A change of an index has no span, and comes before the write of its seq.
+		return cmp.Or(cmp.Compare(a.epoch, b.epoch), cmp.Compare(a.seq, b.seq), cmp.Compare(a.span, b.span))
+	})
 	if t.written == nil {
 		t.written = map[string][]write{}
 	}

@@ -22,4 +22,12 @@ func TestAReadWaitsForTheLastWriteOrChangeOfAnIndex(t *testing.T) {
 			t.Errorf("after the %s, the tokens are %v", step.made.Token, writes)
 		}
 	}
+	kept.rememberChange("acme", &pb.CommitResponse{Token: "late answer", Epoch: 1, Seq: 2})
+	writes := kept.of("acme")
+	if writes[len(writes)-1].token != "next write" {
+		t.Errorf("after a change's late answer, the tokens are %v", writes)
+	}
+	if writes[0].losesOnlyAPlace(pb.Errorf(pb.Code_CODE_STRANDED, "")) {
+		t.Error("a change that is stranded would not be reported")
+	}
 }

@@ -6,6 +6,8 @@
 
 **Fix.** The answer has the change's token, and each client keeps it. It has the seq of the tenant's next write and no span, so it sorts between the two writes. Of two changes there, the later answer is kept. A repeat gets the first attempt's place, from its idempotency record.
 
+Go and TypeScript at first ranked it after the write of its seq if its answer came later, so a read missed that write. A model tester found that.
+
 Holding the answer until no replica could still be current without the change would need no token, but is a timer of seconds.
 
 **Cost.** It needs level 5. A read after a change asks one more question.

@@ -267,6 +267,25 @@ func TestASecondTakeoverIsNotReportedForTheTokenThatReplacedAStrandedOne(t *test
 	})
 }
 
+func TestAChangeOfAnIndexComesBetweenTwoWritesAndIsReportedAsOne(t *testing.T) {
+	changes := func(token, seq string) cue {
+		headers := []string{"Homeport-Token", token, "Homeport-Epoch", "1", "Homeport-Seq", seq}
+		return cue{region: "east", status: http.StatusOK, body: "{}", headers: headers}
+	}
+	deletion := order{Do: "delete_index", Key: "x"}
+	play(t, []cue{
+		saves("east", "write", 1, 5, "s"), changes("late", "5"), shows("east", "write", "1"), shows("east", "late", "{}"),
+		changes("next", "6"), shows("east", "next", "1"), shows("east", "write", "{}"),
+		refuses("east", "next", 410, "stranded"),
+	}, func(a apps, _ *stage) {
+		a.succeed(put("k", "1"), deletion)
+		a.receive(get("k"), "1")
+		a.succeed(deletion)
+		a.receive(get("k"), "1")
+		a.fail(get("k"), "stranded")
+	})
+}
+
 func TestATokenOfADeletedTenantIsDropped(t *testing.T) {
 	gone := cue{region: "east", after: "a", status: 404, body: `{"code": "tenant_not_found", "detail": "", "epoch": 1}`}
 	play(t, []cue{saves("east", "a", 1, 1, "s"), gone, shows("east", "", "2")}, func(a apps, _ *stage) {

@@ -66,6 +66,8 @@ class Driver:
             case "replay":
                 items = [item async for item in each(db.stranded(tenant, state="open", complete=True, timeout=timeout))]
                 return [(await settled(db.replay(item["id"], timeout=timeout)))["ops"][0]["key"] for item in items]
+            case "delete_index":
+                await settled(db.delete_index(tenant, key, timeout=timeout))
             case "follow":
                 return await self.follow(tenant, key)
             case "expire":

@@ -25,6 +25,8 @@ const splitPauseMs = 250;
 // In base64 these take 4,000 of a cookie's 4,096 bytes. What fits stays in the form that clients of 0.4.0 read.
 const uncompressedBytes = 3000;
 const greatestSessionBytes = 64 << 20;
+// The span of a token that has replaced a stranded write.
+const anybodys = "anybody";
 
 /** A place in a tenant's history. The span is empty if no node has named it. */
 export interface Write {
@@ -36,13 +38,14 @@ export interface Write {
 
 /** Whether a write survives only if the other does, and then comes no earlier. A tenant's creation has seq 0. */
 function standsFor(write: Write, other: Write): boolean {
-  if (other.seq === 0) return write.epoch >= other.epoch;
+  if (other.seq === 0 || (other.span === anybodys && write.seq > 0)) return write.epoch >= other.epoch;
   const sameHistory = write.epoch === other.epoch && write.span === other.span && write.span !== "";
   return write.token === other.token || (sameHistory && write.seq >= other.seq);
 }
 
+/** A change of an index has no span, and comes before the write of its seq. */
 function inOrder(a: Write, b: Write): number {
-  if (a.epoch === b.epoch) return a.seq - b.seq;
+  if (a.epoch === b.epoch) return a.seq - b.seq || Number(a.span !== "") - Number(b.span !== "");
   return a.epoch < b.epoch ? -1 : 1;
 }
 
@@ -67,7 +70,7 @@ export class Tokens {
   rememberChange(tenant: string, answer: Answer): void {
     const change = placeIn(answer);
     if (!change) return;
-    const others = this.of(tenant).filter((w) => w.span !== "" || inOrder(w, change) !== 0);
+    const others = this.of(tenant).filter((w) => inOrder(w, change) !== 0);
     this.#written.set(tenant, others);
     this.remember(tenant, change);
   }
@@ -228,19 +231,19 @@ async function report(read: Read, write: Write, refusal: Answer, inForce?: Write
  * Those have outlasted a takeover, so both regions have them.
  */
 function losesOnlyAPlace({ floor }: Read, write: Write, { error }: Answer): boolean {
-  return write.span === "" && write.seq > 0 && write !== floor && error?.code === "stranded";
+  return write.span === anybodys && write !== floor && error?.code === "stranded";
 }
 
 /** The last token also stood for earlier writes that survive, which a replica that lags may still lack. */
 function replaceWithSurvivor({ tokens, tenant }: Read, write: Write, refusal: Answer): void {
   tokens.forget(tenant, write);
-  const survivor = placeIn(refusal);
+  const survivor = placeIn(refusal, refusal.error?.code === "stranded" ? anybodys : "");
   if (survivor && tokens.of(tenant).every((kept) => inOrder(kept, write) < 0)) tokens.remember(tenant, survivor);
 }
 
-function placeIn({ reply: { headers } }: Answer): Write | undefined {
+function placeIn({ reply: { headers } }: Answer, span = ""): Write | undefined {
   const { "homeport-token": token, "homeport-epoch": epoch, "homeport-seq": seq } = headers;
-  return token && epoch ? { epoch: decode(epoch) as Write["epoch"], seq: Number(seq), span: "", token } : undefined;
+  return token && epoch ? { epoch: decode(epoch) as Write["epoch"], seq: Number(seq), span, token } : undefined;
 }
 
 function served({ error }: Answer): boolean {

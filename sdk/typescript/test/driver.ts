@@ -112,6 +112,9 @@ async function obey({ tenant, key, value, timeout_ms: timeoutMs, ...order }: Ord
       }
       return keys;
     }
+    case "delete_index":
+      await db.deleteIndex(tenant, key, { timeoutMs });
+      return null;
     case "follow":
       return follow(tenant, key);
     case "expire":

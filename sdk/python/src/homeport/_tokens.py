@@ -33,6 +33,7 @@ _SPLIT_PAUSE = 0.25
 # In base64 these take 4,000 of a cookie's 4,096 bytes. What fits stays in the form that clients of 0.4.0 read.
 _UNCOMPRESSED_BYTES = 3000
 _GREATEST_SESSION_BYTES = 64 << 20
+_ANYBODYS = "anybody"  # in place of a span
 
 
 class Write(NamedTuple):
@@ -45,12 +46,12 @@ class Write(NamedTuple):
 
     @property
     def only_a_place(self) -> bool:
-        """Whether it stands for earlier writes, and may itself be anybody's."""
-        return self.span == "" and self.seq > 0
+        """Whether it has replaced a stranded write. It may be anybody's, and only stands for earlier ones."""
+        return self.span == _ANYBODYS
 
     def stands_for(self, other: "Write") -> bool:
         """Whether this survives only if the other does, and then comes no earlier. A tenant's creation has seq 0."""
-        if other.seq == 0:
+        if other.seq == 0 or (other.only_a_place and self.seq > 0):
             return self.epoch >= other.epoch
         same_history = self.epoch == other.epoch and self.span == other.span != ""
         return self.token == other.token or (same_history and self.seq >= other.seq)
@@ -249,18 +250,22 @@ def _report(read: _Read, write: Write, refusal: Answer, in_force: Write | None =
 
 def _loses_only_a_place(read: _Read, write: Write, answer: Answer) -> bool:
     """The writes that such a token stands for have outlasted a takeover, so both regions have them."""
-    return write.only_a_place and write != read.floor and answer.error is not None and answer.error.code == "stranded"
+    return write.only_a_place and write != read.floor and _stranded(answer)
+
+
+def _stranded(answer: Answer) -> bool:
+    return answer.error is not None and answer.error.code == "stranded"
 
 
 def _replace_with_survivor(tokens: Tokens, tenant: str, write: Write, refusal: Answer) -> None:
     """The last token also stood for earlier writes that survive, which a replica that lags may still lack."""
-    tokens.forget(tenant, write, _place_in(refusal))
+    tokens.forget(tenant, write, _place_in(refusal, _ANYBODYS if _stranded(refusal) else ""))
 
 
-def _place_in(answer: Answer) -> Write | None:
+def _place_in(answer: Answer, span: str = "") -> Write | None:
     headers = answer.reply.headers
     if token := headers.get("homeport-token"):
-        return Write(int(headers["homeport-epoch"]), int(headers["homeport-seq"]), "", token)
+        return Write(int(headers["homeport-epoch"]), int(headers["homeport-seq"]), span, token)
     return None
 
 
