@@ -16,6 +16,6 @@ A node that returned on an old disk and no longer had a shard kept a purged tena
 
 Every node now purges its log an hour after it starts, and every twelve hours from then on. That costs a checkpoint of each replica. The test is `TestANodeThatAGroupHasLeftGivesUpItsOldLog`.
 
-In an independent try on twelve real nodes, the bytes were gone about 62 minutes after each node's last start. A node that never runs for an hour never purges so.
+In an independent try on twelve real nodes, the bytes were gone about 62 minutes after each node's last start. A node that never runs for an hour never purges so. To purge sooner would destroy what a repair may still need, and to add up its runs needs a new note on disk, which was not built.
 
 **Found by** the project, which had admitted it.

@@ -57,7 +57,7 @@ Later, on the same cores and three times each in turn, a put took 147 to 162 µs
   - *An uncommitted write that outlives its successor's disks, with no takeover.* It may have been acknowledged by those very disks, so it must come into force with its number. A shift at each election would part the two, and leave a gap at each node's crash.
 - **A restore rests on a date.** If both its machine's calendar and the node's are wrong, it may go on near an earlier restore.
 - **A write that is salvaged from three damaged replicas** keeps its numbers. Its replay is checked against rivals', [unless only its record is left](../bugs/2612-a-salvaged-write-gave-a-rivals-number.md).
-- **A later bump passes only eight forgotten epochs,** and a forgotten takeover from old records has 10,000 more. Dates use up the 53 bits, so a generation cannot be worth more. The forgotten numbers then lie far ahead, and are met only if a later shift and count add up to exactly one of them. The step is a golden part of a generation so that small counts of the two never coincide.
+- **A later bump [passes only eight forgotten epochs](../bugs/2704-a-bump-passes-only-eight-forgotten-epochs.md),** and a forgotten takeover from old records has 10,000 more. Dates use up the 53 bits, so a generation cannot be worth more. The forgotten numbers then lie far ahead, and are met only if a later shift and count add up to exactly one of them. The step is a golden part of a generation so that small counts of the two never coincide.
 - **After 32 moves before a tenant's first number,** in a shard that has had a takeover, that number was not 1. [Neither it](../bugs/2703-a-first-number-after-many-moves.md) nor [a later one](../bugs/2315-three-small-wrong-answers.md) has such a gap now.
 - **A power loss leaves a gap of 10¹³** in every tenant, since the first epoch bump is worth that. Counting it as an ordinary generation would give shorter numbers, but would pass only eight epochs in the one state that most clusters are in.
 - **A restore and a later recovery by date add up,** and from 2038 can pass 2⁵³. `next` then [fails with `overflow`](../bugs/2702-a-restore-and-a-recovery-use-up-the-numbers.md).

@@ -52,6 +52,17 @@ func TestAnEpochBumpPassesEightForgottenEpochs(t *testing.T) {
 	}
 }
 
+// Only the first bump of a cluster is worth more than one generation.
+func TestALaterEpochBumpPassesTenForgottenEpochs(t *testing.T) {
+	knownissue.Expect(t, 2704, `after \d+ numbers it gives the forgotten history's first`)
+	first := by("raise", 1+generation.Epochs(1))
+	forgotten := shiftAfter(&shardpb.Numbers{}, first, by("takeover", first.Epoch+10))
+	bumped := shiftAfter(&shardpb.Numbers{}, first, by("raise", first.Epoch+generation.Step))
+	if bumped <= forgotten {
+		t.Errorf("after %d numbers it gives the forgotten history's first", forgotten-bumped)
+	}
+}
+
 func TestTheHighestEpochLeavesRoomForNumbers(t *testing.T) {
 	last := generation.Epochs(generation.OfDate(time.Date(2049, 12, 31, 0, 0, 0, 0, time.UTC).UnixMilli()))
 	if shift := shiftAfter(&shardpb.Numbers{}, by("raise", last+generation.Step)); shift > limits.HighestNumber-1e14 {
