@@ -11,7 +11,8 @@ To raise `Oldest` instead would have changed the level at a start, with entries 
 
 What reconciled checksums with 0.3.0 is deleted: `replica/third_release.go`, the `Unsure` effects of [2316](2316-going-back-to-the-third-release.md), and their tests.
 
-**Cost.** From 0.3.0 an upgrade goes through 0.4.0, or stops both regions. The script that showed 2316 mixes this binary with 0.3.0, and so cannot be set up. It passes with 0.4.0 as the old release.
+**Cost.** From 0.3.0 an upgrade goes through 0.4.0, or stops both regions. Three scripts that had shown bugs roll from 0.3.0 to this binary, and so cannot be set up: the two of 2316, and one that restores a backup from before `upgrade finish`.
+All three pass with 0.4.0 as the old release. The gateway's also passes with this release's gateways before nodes of 0.3.0, and the backup's with a stop between 0.3.0 and this release.
 
 **Tests.** `TestTheThirdReleaseIsRefusedAtEveryLevel`, and on the real binaries `TestWhatEarlierReleasesStoredOpensWhole/0.3.0/new,_one_node_first`.
 
