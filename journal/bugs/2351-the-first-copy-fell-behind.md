@@ -6,6 +6,8 @@
 
 **Fix.** A generation has a partition for every three shards, from 4 to 32: 16 at 48 shards. Each line has the folder's true size, and a full disk has the spare parts deleted at once.
 
+**Tried again,** at 3% of that load, with both regions, the load and the archive on three cores: 48 shards, 900,000 records and 750 writes a second. The link was cut for 20 s, two seconds into the first copy. The copy stood still, and was whole within 10 s of the heal. The lag then stayed under 2 s, and each line's size of the folder agreed with `du`. That load is too small to show the old limit.
+
 **What is left.** The fix has not been run at that size, and the time of a page there is inferred. A copy still waits through a cut: the feed gives nothing that a takeover could strand, and no time after the cut's beginning could be restored anyway.
 
 **Cost.** Up to 32 pages of 4 MiB in the archive's memory, for each generation that runs.

@@ -38,3 +38,6 @@ Write p99 was 7.6 ms meanwhile, and nothing was missed. We had aimed at a millio
 The run was stopped during its restore. A restore of 200,000 orders took 194 MiB, and none larger has been measured. Nor have the gains of reading six parts at a time, or of importing four commits of a tenant side by side (`39725d9c`).
 
 **Not done.** A tenant whose node restarts more often than it takes to read fails after eight attempts. A second replica could hold the same moment if it were taken at an index of the Raft log.
+
+That was tried with one node of three, killed and started about once a second, and a tenant of 600,000 records that was being written and took 2 s to read. All six backups, two for each node, ended within 3 s.
+Presumably a new attempt begins while that node is down, and so goes to another. A region whose nodes all restart so often was not tried.
