@@ -49,7 +49,7 @@ var restoreMutants = []mutant{
 	},
 	{
 		"restore: take no earlier restore back",
-		[]edit{{"shard/rules/restores.go", "restore.Began > asOf", "false"}},
+		[]edit{{"shard/rules/restores.go", "restore.Began > asOf", "false && restore.Began > asOf"}},
 		catcher{"test/stories/ordering", "TestARepeatFollowsTheRestoresThatTheRecordsComeFrom"},
 	},
 	{
