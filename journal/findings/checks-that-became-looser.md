@@ -162,7 +162,7 @@ A review of `a0370cc6`, by a model, found these missing.
 
 ## Narrowed for 0.5.0
 
-Nobody else has read these.
+Nobody else has read these. With them, 247 kept seeds, 83 of CI's others and 96 fresh ones passed. The only failure was [the seed of bug 2202](#the-seed-of-bug-2202).
 
 | Where | It excused | It now asks |
 |---|---|---|
