@@ -8,7 +8,7 @@ It came with the fix of [2341](2341-one-sick-leader-stopped-its-shards.md), and 
 
 **Fix.** A late commit counts only if it waited longer than the largest recent burst would take at 512 KiB a second. Lost packets leave less than that. With bursts of 0.5 and 2 MB on real processes, nobody was named and no leader changed in 40 s.
 
-**Cost.** A leader that loses packets and still commits 512 KiB a second is not found by this rule. The rule for one that commits nothing for 3 s is unchanged.
+**Cost.** A leader that loses packets is found later, or not at all, while writes come in bursts. At first steady writes [excused it too](2593-a-busy-leader-that-loses-packets-can-stay.md). The rule for one that commits nothing for 3 s is unchanged.
 
 **What is left.** Cards of under 12 Mbit/s, and bursts of large reads, can still do it. In the story the leader's heartbeats queue too, so it hands over as a slow one does, three times in 30 s.
 

@@ -26,7 +26,8 @@ var pathMutants = []mutant{
 		"call/detour.go", "p != nil && p.gaps >= 2*quietGaps", "p != nil",
 		catcher{"test/stories/requests", "TestADetourEndsUnderLoad"}),
 	oneEdit("paths: keep to a detour whose third node has died",
-		"call/detour.go", "p.via = machine.Peer{}\n", "", catcher{"test/stories/requests", "TestADetourOutlivesItsThirdNode"}),
+		"call/detour.go", "p.via = machine.Peer{}\n", "",
+		catcher{"test/stories/requests", "TestADetourOutlivesItsThirdNode"}),
 	oneEdit("paths: go round a cut before the upgrade is finished",
 		"frontdoor/router/thirds.go", "release.Detours", "release.Rolling",
 		catcher{"test/stories/requests", "TestNoCutIsGoneRoundUntilTheUpgradeIsFinished"}),
@@ -45,11 +46,14 @@ var pathMutants = []mutant{
 		"shard/apply/takeover.go", "c.ShardState.ElectedSinceRecovery = r.Nonce", "",
 		catcher{"test/stories/retries", "TestAStallAfterARecoveryDoesNotVoidTheWordForItsDisks"}),
 	oneEdit("hung disks: take over for one",
-		"raft/replica/hung_disks.go", " || 2*len(working) > len(voters)", "",
+		"raft/replica/hung_disks.go", "2*len(working) > len(voters)", "len(working) < 0",
 		healthStory("TestOneHungDiskOrAHangThatHasEndedCallsForNoTakeover")),
 	oneEdit("hung disks: call their shards writable",
 		"../operate/recovery/statuses.go", " || s.lists(region, pb.WaitDisksHang)", "",
-		healthStory("TestWithNoWitnessRecoverAsksForARegionWhoseDisksHangToBeStopped")),
+		healthStory("TestAShardThatNobodyWritesToIsNotWritableOnDisksThatHang")),
+	oneEdit("paths: excuse a wait by what has piled up behind it",
+		"health/progress.go", "o.Committing <= overdueAfter && ", "",
+		catcher{"internal/core/health", "TestWhatPilesUpBehindALateCommitDoesNotExcuseIt"}),
 }
 
 func init() { mutants = append(mutants, pathMutants...) }

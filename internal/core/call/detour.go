@@ -12,11 +12,11 @@ import (
 )
 
 // Two nodes may be cut from each other while both reach a third. So a peer that has been asked something and says
-// nothing is pinged, directly and by way of a third node. If only the second way is answered, the line's packets take it
-// until the first is answered again. The third node only passes bytes on: it keeps nothing, and decides nothing.
+// nothing is pinged, directly and by way of a third node. If only the second way is answered, the line's packets take
+// it until the first is answered again. The third node only passes bytes on: it keeps nothing, and decides nothing.
 //
-// The peer's packets come back that way for as long as those pings keep arriving. Nothing else makes a node go round, or
-// two could keep each other doing so.
+// The peer's packets come back that way for as long as those pings keep arriving. Nothing else makes a node go round,
+// or two could keep each other doing so.
 //
 // Pings take the lane of heartbeats, so a peer that is merely busy with callers answers them.
 

@@ -174,3 +174,25 @@ func TestWhoseCommitsAreOverdue(t *testing.T) {
 		}
 	}
 }
+
+func TestWhatPilesUpBehindALateCommitDoesNotExcuseIt(t *testing.T) {
+	const offered = 800 << 10 // bytes a second
+	for name, test := range map[string]struct {
+		burst int64
+		want  bool
+	}{
+		"writes come steadily": {want: true},
+		"a burst came first":   {burst: 400 << 10},
+	} {
+		n := beside(quickDisk)
+		for range 20 {
+			for waited := time.Duration(0); waited <= 400*ms; waited += limits.RaftTick {
+				n.owed = Owed{Committing: waited, Bytes: test.burst + int64(waited)*offered/int64(time.Second)}
+				n.run(limits.RaftTick, quickDisk)
+			}
+		}
+		if got := n.Verdict().Sick; got != test.want {
+			t.Errorf("%s: sick is %v, want %v", name, got, test.want)
+		}
+	}
+}

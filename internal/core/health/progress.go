@@ -64,7 +64,9 @@ func (p *progress) sample(o Owed) {
 	p.committing = max(p.committing, o.Committing-time.Duration(o.Bytes)*time.Second/leastCommitRate)
 
 	p.burstLeft -= limits.RaftTick
-	if takes := time.Duration(o.Bytes) * time.Second / narrowCommitRate; takes >= p.burst || p.burstLeft <= 0 {
+	takes := time.Duration(o.Bytes) * time.Second / narrowCommitRate
+	// What piles up behind a commit that is already late is an effect of the wait, and cannot explain it.
+	if o.Committing <= overdueAfter && (takes >= p.burst || p.burstLeft <= 0) {
 		p.burst, p.burstLeft = takes, takes
 	}
 	p.unexplained = p.unexplained || o.Committing > p.burst

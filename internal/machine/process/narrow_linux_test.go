@@ -31,7 +31,9 @@ func dropPacketsOver(t *testing.T, socket net.Listener, bytes uint32) {
 func packetBytes(t *testing.T, from, to *subject, lane machine.Lane) (bytes int) {
 	raw, err := from.route(routeKey{to.self.Peer, lane}).current().socket.Conn.(*net.TCPConn).SyscallConn()
 	must(t, err)
-	must(t, raw.Control(func(fd uintptr) { bytes, err = unix.GetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_MAXSEG) }))
+	must(t, raw.Control(func(fd uintptr) {
+		bytes, err = unix.GetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_MAXSEG)
+	}))
 	must(t, err)
 	return bytes
 }

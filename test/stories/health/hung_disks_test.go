@@ -102,3 +102,14 @@ func TestRecoverAsksForASurvivorWhoseDisksHangToBeStopped(t *testing.T) {
 	})
 	c.Must(West, Put("acme", "a", "2", ""))
 }
+
+func TestAShardThatNobodyWritesToIsNotWritableOnDisksThatHang(t *testing.T) {
+	c := NewCluster(t, WithOneLog, ManualFailover)
+	c.WithAFollower()
+	hangUnderAWrite(c, "acme", c.Nodes[East]...)
+	statuses := c.Statuses()
+	for _, shard := range statuses[East].Shards {
+		shard.Writable = true // as one says that has no write under way
+	}
+	Equal(c, "that recover would call every shard writable", statuses.ShardsWritable(), false)
+}

@@ -14,6 +14,7 @@ import (
 	"tidewell.dev/homeport/internal/machine"
 	"tidewell.dev/homeport/internal/machine/sim"
 	pb "tidewell.dev/homeport/proto/homeportv1"
+	"tidewell.dev/homeport/test/knownissue"
 	. "tidewell.dev/homeport/test/stories"
 )
 
@@ -253,6 +254,26 @@ func TestBurstsThatFillANarrowNetworkMakeNobodySick(t *testing.T) {
 		c.Run(1300 * time.Millisecond)
 		Equal(c, "the sick nodes", named(c, alarm.NodeSick), "")
 	}
+}
+
+// Under a steady loss TCP carries little, and no answer is prompt while more than that is offered.
+func TestALeaderWhoseConnectionsCarryLessThanIsOfferedGivesWay(t *testing.T) {
+	knownissue.Expect(t, 2593, "that it leads is true")
+	const bytesPerSecond = 280 << 10
+	c := NewCluster(t, WithOneLog)
+	sick, follower, _ := c.WithAFollower()
+	usual, takes := c.Delay, time.Duration(0)
+	emptyAt := map[machine.Peer]time.Duration{}
+	c.Sent = func(from machine.Sender, to machine.Peer, topic machine.Topic, body []byte) {
+		takes = 0
+		if from.Peer == sick.Peer && to.Site == machine.East && topic.Lane() == machine.LaneData {
+			emptyAt[to] = max(emptyAt[to], c.Now()) + time.Duration(len(body))*time.Second/bytesPerSecond
+			takes = emptyAt[to] - c.Now()
+		}
+	}
+	c.Delay = func(from, to machine.Peer) time.Duration { return usual(from, to) + takes }
+	writeLarge(c, follower, 10*time.Second)
+	Equal(c, "that it leads", leads(sick), false)
 }
 
 func TestANetworkThatLosesEveryNodesPacketsLetsLeadershipRest(t *testing.T) {

@@ -54,14 +54,17 @@ func TestACutBetweenCellsIsGoneRoundAndNamedUntilItHeals(t *testing.T) {
 			c := NewShardApart(t)
 			leader, asked := c.ShardLeader(), Without(c.Seats(), []*Node{c.DirectoryLeader()})[0]
 			c.Blocked = func(from, to machine.Peer) bool {
-				return way.there && from == asked.Peer && to == leader.Peer || way.back && from == leader.Peer && to == asked.Peer
+				return way.there && from == asked.Peer && to == leader.Peer ||
+					way.back && from == leader.Peer && to == asked.Peer
 			}
 			wantServedAt(c, asked)
 			c.Run(10 * time.Second)
-			Equal(c.Cluster, "the error of a write with no key", c.DoAt(asked, Put(c.TenantName, "b", "1", "")).GetError(), nil)
+			keyless := Put(c.TenantName, "b", "1", "")
+			Equal(c.Cluster, "the error of a write with no key", c.DoAt(asked, keyless).GetError(), nil)
 			for _, n := range c.Nodes[East] {
 				alarms := apartAlarms(c, n)
-				if len(alarms) != 1 || !strings.Contains(alarms[0], leader.Name) || !strings.Contains(alarms[0], asked.Name) {
+				said := strings.Join(alarms, " ")
+				if len(alarms) != 1 || !strings.Contains(said, leader.Name) || !strings.Contains(said, asked.Name) {
 					t.Fatalf("%s says %q of a cut between %s and %s", n.Name, alarms, leader.Name, asked.Name)
 				}
 			}
@@ -69,7 +72,8 @@ func TestACutBetweenCellsIsGoneRoundAndNamedUntilItHeals(t *testing.T) {
 			c.Heal()
 			c.Run(time.Second)
 			c.Sent = func(_ machine.Sender, _ machine.Peer, topic machine.Topic, _ []byte) {
-				Equal(c.Cluster, "that it still goes round", topic == machine.TopicDetour || topic == machine.TopicDetourPing, false)
+				goesRound := topic == machine.TopicDetour || topic == machine.TopicDetourPing
+				Equal(c.Cluster, "that it still goes round", goesRound, false)
 			}
 			wantServedAt(c, asked)
 			Equal(c.Cluster, "the alarms", len(apartAlarms(c, asked)), 0)
