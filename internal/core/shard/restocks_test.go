@@ -407,6 +407,22 @@ func TestNoOrderIsRestockedTwice(t *testing.T) {
 	}
 }
 
+// Branches that begin at one seq give the same seqs to different writes, which histories that share a shard seldom do.
+func TestNoOrderIsRestockedTwiceWhereBranchesShareSeqs(t *testing.T) {
+	for _, h := range allOrderHistories() {
+		items, _ := h.count(2)
+		if h.restocks != checkAfter || !h.branches[1].cancels || h.branches[2] != (conduct{cancels: true}) {
+			continue
+		}
+		t.Run("history", func(t *testing.T) {
+			trial := &orderTrial{orderHistory: h, decisions: decisions{replayed: []int{items - 1}}}
+			if why := trial.judge(runTrials(t, release.Newest, []*orderTrial{trial}), release.Newest); why != "" {
+				t.Errorf("%s: %v", why, h)
+			}
+		})
+	}
+}
+
 // storedItems returns the ledger. A listing would also forecast each item, which would take as long as all the rest.
 func (l *lone) storedItems() (items []*shardpb.Item) {
 	source := l.source(l.Group.Store())

@@ -93,7 +93,8 @@ func (j Judging) branchWroteUnmarked(key string, edits []FieldMark) (wrote bool)
 	if !known {
 		return w.Seq-1 > branch.AfterSeq
 	}
-	wasEdit := j.lastListed(key, RecordsOwn).Seq == found.Seq
+	lastEdit := j.lastListed(key, RecordsOwn)
+	wasEdit := lastEdit.Epoch == found.Epoch && lastEdit.Seq == found.Seq
 	return !wasEdit && isUnmarkedAt(found)
 }
 
