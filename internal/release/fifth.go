@@ -92,7 +92,9 @@ const RecoveryOutlivesElections = fifth
 
 // RetriesOutlastTheirHour holds a whole hour of a survivor's keys, and doubts a write that is rescued after its retry's key.
 const RetriesOutlastTheirHour = fifth
+
 // SummariesInLanes has a summary of the ledger ask several shards at once, with a cursor that names them all.
 const SummariesInLanes = fifth
+
 // ExactQuotas has the idempotency key of a change of quota keep its max_bytes, and not 23 bits of a hash of that.
 const ExactQuotas = fifth
