@@ -20,7 +20,7 @@ Nearly all these histories have two branches that change one order, so they show
 
 It then got restocks in a commit of their own under a check, and a put after the cancellation. That is 217,860 trials. In CI's sample of 9,482, the rule above went wrong 111 times at level 5, and 125 at level 4.
 With the fixes for [2463](../bugs/2463-a-hidden-retry-met-a-guard.md) and [2460](../bugs/2460-a-later-branch-reopened-an-order.md) the sample had none, but the whole had 42 at level 5. One branch's put was taken for another's edit, which had the same seq.
-Histories that share a shard seldom share seqs, so `TestNoOrderIsRestockedTwiceWhereBranchesShareSeqs` runs some alone.
+With that mended, the whole has none. Histories that share a shard seldom share seqs, so `TestNoOrderIsRestockedTwiceWhereBranchesShareSeqs` runs some alone.
 
 **The rule.** A replay overrides a record unless that is just as its write found it. No guard of a stranded commit with an add holds on what was overridden. This asks nothing about
 conflicts, force, branches or the kind of guard, which is where the earlier rule had gaps.
