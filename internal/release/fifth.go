@@ -98,3 +98,6 @@ const SummariesInLanes = fifth
 
 // ExactQuotas has the idempotency key of a change of quota keep its max_bytes, and not 23 bits of a hash of that.
 const ExactQuotas = fifth
+
+// RestoresPassTakeovers adds a tenant's takeovers to the number that a restore has its sequences pass.
+const RestoresPassTakeovers = fifth

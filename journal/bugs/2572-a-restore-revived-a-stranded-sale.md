@@ -6,6 +6,8 @@
 
 **Fix.** Such a tenant is left alone until its ledger is complete, and none of the saved writes is open (`archive/stranded.go`). A replay gives the key back. The restore then names the replay as undone, so a repeat is refused as `unknown`.
 
+The first fix went by the tenant's last 32 epochs alone, and a tester passed it with 34 moves. Where those do not reach back, the saved token now decides.
+
 **What is left.** A write that was discarded, or lost with every disk, has no key anywhere. The restore notes that its repeat is a new write.
 
 **Cost.** Such a backup cannot be restored in place before the rejoin. A copy can.

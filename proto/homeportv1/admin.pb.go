@@ -392,7 +392,9 @@ type StrandedWrite struct {
 	// It was closed over a day ago, and no longer has its ops.
 	Emptied bool `protobuf:"varint,80,opt,name=emptied,proto3" json:"emptied,omitempty"`
 	// The write that has made it again. Only the answer to a replay has it, and a repeat's only for as long as an idempotency key lasts.
-	Made          *CommitResponse `protobuf:"bytes,90,opt,name=made,proto3" json:"made,omitempty"`
+	Made *CommitResponse `protobuf:"bytes,90,opt,name=made,proto3" json:"made,omitempty"`
+	// The seq of the replay or the retry that has made it again, or zero.
+	RemadeBy      uint64 `protobuf:"varint,91,opt,name=remade_by,json=remadeBy,proto3" json:"remade_by,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -621,6 +623,13 @@ func (x *StrandedWrite) GetMade() *CommitResponse {
 		return x.Made
 	}
 	return nil
+}
+
+func (x *StrandedWrite) GetRemadeBy() uint64 {
+	if x != nil {
+		return x.RemadeBy
+	}
+	return 0
 }
 
 // StrandedOp holds three documents. An empty one is absent.
@@ -5163,7 +5172,7 @@ const file_homeportv1_admin_proto_rawDesc = "" +
 	"\x06_shard\"T\n" +
 	"\x13ListTenantsResponse\x12)\n" +
 	"\x05items\x18\x01 \x03(\v2\x13.homeport.v1.TenantR\x05items\x12\x12\n" +
-	"\x04next\x18\x02 \x01(\tR\x04next\"\xde\a\n" +
+	"\x04next\x18\x02 \x01(\tR\x04next\"\xfb\a\n" +
 	"\rStrandedWrite\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06tenant\x18\x02 \x01(\tR\x06tenant\x12\x14\n" +
@@ -5196,7 +5205,8 @@ const file_homeportv1_admin_proto_rawDesc = "" +
 	"\x0ecurrent_digest\x18\x1e \x01(\tR\rcurrentDigest\x12%\n" +
 	"\x0fmay_be_in_force\x18F \x01(\bR\fmayBeInForce\x12\x18\n" +
 	"\aemptied\x18P \x01(\bR\aemptied\x12/\n" +
-	"\x04made\x18Z \x01(\v2\x1b.homeport.v1.CommitResponseR\x04made\"\xc5\x01\n" +
+	"\x04made\x18Z \x01(\v2\x1b.homeport.v1.CommitResponseR\x04made\x12\x1b\n" +
+	"\tremade_by\x18[ \x01(\x04R\bremadeBy\"\xc5\x01\n" +
 	"\n" +
 	"StrandedOp\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x16\n" +

@@ -119,6 +119,7 @@ func (m *StrandedWrite) CloneVT() *StrandedWrite {
 	r.MayBeInForce = m.MayBeInForce
 	r.Emptied = m.Emptied
 	r.Made = m.Made.CloneVT()
+	r.RemadeBy = m.RemadeBy
 	if rhs := m.Ops; rhs != nil {
 		tmpContainer := make([]*StrandedOp, len(rhs))
 		for k, v := range rhs {
@@ -1784,6 +1785,13 @@ func (m *StrandedWrite) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.RemadeBy != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RemadeBy))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xd8
 	}
 	if m.Made != nil {
 		size, err := m.Made.MarshalToSizedBufferVT(dAtA[:i])
@@ -6252,6 +6260,9 @@ func (m *StrandedWrite) SizeVT() (n int) {
 		l = m.Made.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.RemadeBy != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RemadeBy))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -9016,6 +9027,25 @@ func (m *StrandedWrite) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 91:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RemadeBy", wireType)
+			}
+			m.RemadeBy = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RemadeBy |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -20101,6 +20131,25 @@ func (m *StrandedWrite) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 91:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RemadeBy", wireType)
+			}
+			m.RemadeBy = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RemadeBy |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -224,8 +224,8 @@ func TestARestoreGivesBackTheWholeTenant(t *testing.T) {
 
 func TestARestoreKeepsOrNamesTheEarlierWritesThatWereReplayedLater(t *testing.T) {
 	t.Parallel()
-	c, ctx := harness.Start(t, local.Options{Shards: 1}), t.Context()
-	homeport(t, c, "tenant", "create", "acme", "rival", "racing", "--home", "east")
+	c, ctx := harness.Start(t, local.Options{Shards: 1, RTT: 2 * time.Millisecond}), t.Context()
+	homeport(t, c, "tenant", "create", "acme", "rival", "racing", "retried", "--home", "east")
 	homeport(t, c, "put", "acme", "stock", fmt.Sprintf(`{"n":%d}`, crates), "--both")
 	homeport(t, c, "put", "rival", "k", "1", "--both")
 	a := startArchiver(t, c, t.TempDir())
@@ -234,12 +234,16 @@ func TestARestoreKeepsOrNamesTheEarlierWritesThatWereReplayedLater(t *testing.T)
 	c.Must(placeOrder(ctx, c.Client(), "stranded"))
 	homeport(t, c, "put", "rival", "k", "2")
 	homeport(t, c, "put", "racing", "order", "1")
+	retry := []string{"put", "retried", "order", "1", "--idempotency-key", "order"}
+	homeport(t, c, retry...)
 	inTheCut := filepath.Join(t.TempDir(), "backup")
 	homeport(t, c, "backup", inTheCut, "--tenant", "acme")
 	homeport(t, c, "failover", "--from", "east", "--yes")
 	west := c.Client().In(pb.West)
 	c.Must(errors.Join(placeOrder(ctx, west, "survivors-1"), placeOrder(ctx, west, "survivors-2")))
 	homeport(t, c, "put", "rival", "k", "3", "--region", "west")
+	homeport(t, c, append(retry, "--region", "west")...)
+	beforeTheRejoin := past.Spell(momentBetweenWrites().UnixMilli())
 	c.Must(c.Heal())
 	homeport(t, c, "status", "--wait", "80s")
 
@@ -259,6 +263,11 @@ func TestARestoreKeepsOrNamesTheEarlierWritesThatWereReplayedLater(t *testing.T)
 		c.Must(err)
 		if item.Tenant == "acme" {
 			refused(item.Id, inTheCut) // The backup has the order, and not its key.
+			for range 16 {             // The tenant's history then lacks the takeover.
+				homeport(t, c, "move", "acme", "--to", "east")
+				homeport(t, c, "move", "acme", "--to", "west")
+			}
+			refused(item.Id, inTheCut)
 		}
 		if item.Tenant == "racing" {
 			restoreBesideAReplay(t, c, item)
@@ -273,6 +282,7 @@ func TestARestoreKeepsOrNamesTheEarlierWritesThatWereReplayedLater(t *testing.T)
 		homeport(t, c, "restore", a.dir, "--at", before, "--tenant", "acme", "--yes")
 		demandSoundShop(t, c, 3)
 	}
+	homeport(t, c, "restore", a.dir, "--at", beforeTheRejoin, "--tenant", "retried", "--yes")
 	refused(items["rival"], a.dir, "--at", before, "--tenant", "rival")
 
 	homeport(t, c, "restore", inTheCut, "--yes")

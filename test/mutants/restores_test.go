@@ -93,6 +93,11 @@ var restoreMutants = []mutant{
 		catcher{"test/commands", "TestARestoreKeepsOrNamesTheEarlierWritesThatWereReplayedLater"},
 	},
 	{
+		"restore: skip to the same number after a takeover",
+		[]edit{{"shard/numbering/numbering.go", "asked + risen(", "asked + 0*risen("}},
+		catcher{"test/stories/ordering", "TestAStrandedSkipThatIsMadeAgainGivesNoNumberTwice"},
+	},
+	{
 		"archive: count no replays",
 		[]edit{{"../operate/archive/follow/batch.go", "p.replays++", ""}},
 		catcher{"internal/operate/archive/follow", "TestEveryTimeIsRestoredWholeOrRefusedForCause"},

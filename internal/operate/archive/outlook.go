@@ -37,8 +37,8 @@ type goal struct {
 	present *pb.Tenant
 	// inPlace says that this is the very tenant that was saved.
 	inPlace bool
-	// ofStrandedBranch says that its last saved writes are not in force. Nothing then shows which items it lacks.
-	ofStrandedBranch bool
+	// parting is nil unless its last saved writes are not in force. Nothing then shows which items it lacks.
+	parting *pb.EpochChange
 	// raisesEpoch is as judgeEpoch finds.
 	raisesEpoch bool
 	// remade are the writes of replays.go, and amended has the records that they name, after them.
@@ -141,9 +141,11 @@ func (c Cluster) lookAtTenants(ctx context.Context, b *Backup, plan *Plan, goals
 			if g.obstacle == nil && tenant == was.Name && !hasNoLedger() {
 				listing.Go(func() error {
 					owner := c.ownerOf(g.present)
-					g.remade, g.obstacle = owner.remadeSince(ctx, tenant, b.Taken.UnixMilli())
-					if g.obstacle == nil && g.inPlace {
+					if g.inPlace {
 						g.obstacle = owner.judgeStranded(ctx, g, b.Taken)
+					}
+					if g.obstacle == nil {
+						g.remade, g.obstacle = owner.remadeSince(ctx, g, b.Taken.UnixMilli())
 					}
 					return nil
 				})
@@ -197,7 +199,7 @@ func (b *Backup) tryRecords(goals map[string]*goal) error {
 func (g *goal) amend(indexes map[string]*indexRows, exactTime bool) {
 	var kept, undone []string
 	for _, item := range g.remade {
-		if g.own.hasStranded(item) || !g.ofStrandedBranch && g.keep(item, indexes, exactTime) {
+		if g.own.hasStranded(item) || g.parting == nil && g.keep(item, indexes, exactTime) {
 			kept = append(kept, item.Id)
 		} else {
 			undone = append(undone, item.Id)

@@ -94,7 +94,7 @@ func (c Cluster) nameUnforeseen(ctx context.Context, g *goal, takenUnixMs int64)
 	if err != nil {
 		return err
 	}
-	items, err := c.ownerOf(owned).remadeSince(ctx, g.own.Tenant, takenUnixMs)
+	items, err := c.ownerOf(owned).remadeSince(ctx, g, takenUnixMs)
 	foreseen := g.remadeIDs()
 	var ids []string
 	for _, item := range items {
@@ -113,9 +113,11 @@ func (c Cluster) nameUnforeseen(ctx context.Context, g *goal, takenUnixMs int64)
 const listingsAtOnce = 2
 
 // remadeSince returns a tenant's stranded writes from before a time that were made again after it, in that order.
-func (c Cluster) remadeSince(ctx context.Context, tenant string, unixMs int64) (items []*pb.StrandedWrite, _ error) {
+// An item whose retry came before the rejoin is closed only then, so its date is not enough.
+func (c Cluster) remadeSince(ctx context.Context, g *goal, unixMs int64) (items []*pb.StrandedWrite, _ error) {
+	saved := g.lastInForce(g.present)
 	for _, state := range []pb.StrandedState{replayed, pb.StrandedState_STRANDED_STATE_SUPERSEDED} {
-		for item, err := range c.Client.Stranded(ctx, tenant, state) {
+		for item, err := range c.Client.Stranded(ctx, g.own.Tenant, state) {
 			if err != nil {
 				return nil, fmt.Errorf("its ledger cannot be read: %w", err)
 			}
@@ -123,7 +125,8 @@ func (c Cluster) remadeSince(ctx context.Context, tenant string, unixMs int64) (
 			if state != replayed && item.IdempotencyKey != "" && slices.ContainsFunc(items, isRetry) {
 				continue
 			}
-			if item.WrittenUnixMs <= unixMs && unixMs < item.ResolvedUnixMs {
+			isSaved := 0 < item.RemadeBy && item.RemadeBy <= saved
+			if !isSaved && item.WrittenUnixMs <= unixMs && unixMs < item.ResolvedUnixMs {
 				items = append(items, item)
 			}
 		}

@@ -153,7 +153,7 @@ func TestAReplayThatNoLedgerHasIsNamed(t *testing.T) {
 func TestNoWriteIsMadeAgainOnTheRecordsOfAStrandedBranch(t *testing.T) {
 	item := strandedOrder(replayed)
 	item.Epoch, item.Seq = 1, 8 // The branch had another epoch later.
-	g := &goal{own: line{Epoch: 3, Seq: 9}, remade: []*pb.StrandedWrite{item}, ofStrandedBranch: true}
+	g := &goal{own: line{Epoch: 3, Seq: 9}, remade: []*pb.StrandedWrite{item}, parting: &pb.EpochChange{}}
 	g.amended = documents{"stock": []byte(`{"n":4}`)}
 	g.amend(nil, true)
 	if !errors.Is(g.shortfall, ErrUndoesWrite) || string(g.amended["stock"]) != `{"n":4}` {

@@ -278,10 +278,7 @@ func (t *restoration) change(ctx context.Context, present, wanted map[string][]b
 // nameUndoneWrites comes before the first change of a record. It has the cluster refuse the repeats of the writes that
 // came after the backup, which would otherwise be confirmed though nothing is left of them.
 func (t *restoration) nameUndoneWrites(ctx context.Context) error {
-	undone := &pb.Seqs{First: 1, Last: t.tenant.Seq, Epoch: t.tenant.Epoch}
-	if t.inPlace {
-		undone.First = t.own.lastSavedSeq(t.tenant) + 1
-	}
+	undone := &pb.Seqs{First: t.lastInForce(t.tenant) + 1, Last: t.tenant.Seq, Epoch: t.tenant.Epoch}
 	if t.undone != nil || undone.First > undone.Last {
 		return nil
 	}
@@ -293,7 +290,7 @@ func (t *restoration) nameUndoneWrites(ctx context.Context) error {
 // an earlier restore undid and this one has brought back. Those are known only if the saved records are exactly what
 // one of the tenant's own writes left.
 func (t *restoration) declareEnd(ctx context.Context) error {
-	if t.undone == nil || !t.inPlace || !t.backup.ExactTime || t.own.lastSavedSeq(t.tenant) < t.own.Seq {
+	if t.undone == nil || !t.inPlace || !t.backup.ExactTime || t.lastInForce(t.tenant) < t.own.Seq {
 		return nil
 	}
 	return t.declare(ctx, &pb.Next{RestoreUndoes: t.undone, RestoreEnded: true})

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 	"time"
@@ -40,13 +41,30 @@ func (saved *line) lastSavedSeq(t *pb.Tenant) uint64 {
 	return saved.Seq
 }
 
+// lastInForce is lastSavedSeq with what judgeStranded has found. It is zero unless the tenant is the saved one.
+func (g *goal) lastInForce(t *pb.Tenant) uint64 {
+	switch {
+	case !g.inPlace:
+		return 0
+	case g.parting != nil:
+		return min(g.parting.AfterSeq, g.own.lastSavedSeq(t))
+	}
+	return g.own.lastSavedSeq(t)
+}
+
 // judgeStranded returns an obstacle to a restore in place, or nil.
 func (c Cluster) judgeStranded(ctx context.Context, g *goal, taken time.Time) error {
 	parting := g.own.parting(g.present)
+	if history := g.present.History; len(history) > 0 && history[0].Epoch > g.own.Epoch {
+		// The history does not reach back, so only the token tells whether the orders parted, and nothing tells where.
+		if _, err := c.atOwner(ctx, g.own.Tenant, g.own.Token); err != nil {
+			parting = &pb.EpochChange{UnixMs: math.MaxInt64}
+		}
+	}
 	if parting == nil {
 		return nil
 	}
-	g.ofStrandedBranch = true
+	g.parting = parting
 	inForce := parting.AfterSeq
 	if parting.UnixMs <= taken.UnixMilli() && g.present.Seq > inForce {
 		g.shortfall = fmt.Errorf("%w: they are of a region that had been taken over by then, and lack the "+

@@ -218,3 +218,24 @@ func TestARepeatOfAnUndoneWriteIsRefusedBeforeTheUpgradeIsFinished(t *testing.T)
 		t.Error("the repeat of a write that a restore has undone is confirmed")
 	}
 }
+
+func TestAStrandedSkipThatIsMadeAgainGivesNoNumberTwice(t *testing.T) {
+	for name, makeAgain := range map[string]func(*Cluster){
+		"by the restore": func(c *Cluster) { c.Must(West, passSaved()) },
+		"by a replay": func(c *Cluster) {
+			c.BringBack(East)
+			Equal(c, "the refused replays", c.ReplayAll(West), "")
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := shop(t)
+			c.Cut()
+			c.Must(East, passSaved())
+			stranded := lastNumber(c, East, order("stranded"))
+			c.Strand("acme")
+			c.EpochOfAWrite(West, "acme")
+			makeAgain(c)
+			wantAbove(c, lastNumber(c, West, order("survivor's")), stranded)
+		})
+	}
+}

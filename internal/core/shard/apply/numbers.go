@@ -42,6 +42,9 @@ func (c *Change) takeNumbers(w *rules.Working) (*shardpb.NumbersChange, *pb.Erro
 		name := op.Next.Sequence
 		if name == "" {
 			now.Shift = max(now.Shift, op.Next.RestoresAbove)
+			if op.Next.RestoresAbove != 0 && c.Allows(release.RestoresPassTakeovers) {
+				now.Shift = max(now.Shift, numbering.RestoredShift(op.Next.RestoresAbove, c.current(w.Tenant)))
+			}
 			noteRestore(now, op.Next, c.current(w.Tenant))
 			continue
 		}

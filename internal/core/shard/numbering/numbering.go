@@ -128,6 +128,12 @@ func NoteDelivery(n *shardpb.Numbers, here pb.Region, delivered uint64) {
 // Highest returns a number that none of the tenant's sequences has passed.
 func Highest(n *shardpb.Numbers) uint64 { return n.GetShift() + n.GetGiven() }
 
+// RestoredShift returns the least shift of a tenant whose restore asks for one. It counts the tenant's takeovers, so
+// that a request which is stranded and made again gives none of the numbers that its first attempt gave.
+func RestoredShift(asked uint64, t *keyspace.Row) uint64 {
+	return asked + risen(t.Epoch, t)%generation.Step*PerEpoch
+}
+
 // restoreMargin is for what a tenant was given while its backup was being taken.
 const restoreMargin = 10_000_000_000
 

@@ -23,6 +23,7 @@ func (s *Source) DescribeItem(name []byte, item *shardpb.Item, now present) *pb.
 		Seq: w.Seq, Token: ledger.PositionOf(item).Token(w.Tenant),
 		IdempotencyKey: w.IdempotencyKey, State: item.State, Term: ownership.Term(item.StrandedBy).Number(),
 		WrittenUnixMs: w.UnixMs, ResolvedBy: item.ResolvedBy, ResolvedUnixMs: item.ResolvedUnixMs, Emptied: item.Emptied,
+		RemadeBy: item.RemadeBy,
 		Resolves: w.Resolves,
 	}
 	described.OutcomeUnknown = ledger.IsRescued(item)

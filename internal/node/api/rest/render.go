@@ -24,7 +24,7 @@ var (
 	hidden  = set("Credential.secret_hash", "Credential.tenant_creation", "Tenant.creation", "Tenant.numbers",
 		"Operation.creation", "Tenant.first_epoch", "Credential.tenant_first_epoch", "Operation.first_epoch",
 		"Done.made", "StatusResponse.boot_ids", "Change.tenants", "ChangesResponse.unix_ms",
-		"Tenant.created", "Change.first_made_unix_ms")
+		"Tenant.created", "StrandedWrite.remade_by", "Change.first_made_unix_ms")
 	// omittedIfEmpty are fields that only some answers have.
 	omittedIfEmpty = set("Done.provisional", "Tenant.history",
 		"Tenant.indexes", "Tenant.index_bytes", "Index.detail", "Index.keys",

@@ -22,8 +22,9 @@ var (
 	seeds     = flag.Uint64("seeds", 6, "how many seeds it tries")
 )
 
-// keptSeeds have failed. In 1053, a stranded tenant is replayed after another of its name has been deleted.
-var keptSeeds = []uint64{1053}
+// keptSeeds have failed. In 1053, a stranded tenant is replayed after another of its name has been deleted. In 5203,
+// the oldest copy is damaged, and the writes after it overlap the next.
+var keptSeeds = []uint64{1053, 5203}
 
 // excuse is a stretch of time that the manual lets the archive refuse.
 type excuse struct{ from, to time.Time }

@@ -73,6 +73,8 @@ type history struct {
 	tenant *pb.Tenant
 	seq    uint64
 	value  []byte
+	// told is the last write of the tenant whose version has been told.
+	told write
 	// latestMs is the time of the latest event so far. A generation overlaps the one before, so its events until
 	// overlapMs may be old news.
 	latestMs, overlapMs int64
@@ -115,7 +117,7 @@ func (h *history) event(e *event.Event) error {
 	case e.Kind == pb.ChangeDeleted:
 		h.tellGap(e, "the tenant was deleted")
 		h.deleted[lifeOf(h.tenant)], h.deletedMs = true, e.Time()
-		h.tenant, h.seq = nil, 0
+		h.tenant, h.seq, h.told = nil, 0, write{}
 		return h.change(Version{UnixMs: e.Time(), Copied: e.EndsGap(), TenantDeleted: true})
 	case h.repeating || e.Seq <= h.seq:
 	case e.Kind == pb.ChangeWrite:
@@ -154,6 +156,10 @@ func (h *history) reset(e *event.Event) error {
 	case err != nil:
 		return err
 	case h.repeating, same && (e.Seq == h.seq || opening && e.Seq < h.seq):
+		return nil
+	case h.tenant == nil && opening && e.Seq < h.told.seq && t.FirstEpoch <= h.told.epoch:
+		// The earlier generation has lost its copy, and has told of later writes than this one has.
+		h.tenant, h.seq = t, h.told.seq
 		return nil
 	case same && e.Seq > h.seq:
 		h.lacks(fmt.Errorf("the tenant's writes %d to %d are in a gap, which ends at %s", h.seq+1, e.Seq, Spell(e.Time())))
@@ -207,7 +213,7 @@ func (h *history) record(r event.Record) error {
 		h.found = version.Value
 		return err
 	}
-	h.value = version.Value
+	h.value, h.told = version.Value, writeOf(e)
 	return h.take(version)
 }
 
