@@ -6,7 +6,7 @@
 
 **Fix.** Such a tenant is left alone until its ledger is complete, and none of the saved writes is open (`archive/stranded.go`). A replay gives the key back. The restore then names the replay as undone, so a repeat is refused as `unknown`.
 
-The first fix went by the tenant's last 32 epochs alone, and a tester passed it with 34 moves. Where those do not reach back, the saved token now decides.
+The first fix went by the tenant's last 32 epochs alone, and a tester passed it with 34 moves. Where those do not reach back, the saved token now decides. A later outage does not hold the restore up if the tenant has moved in between.
 
 **What is left.** A write that was discarded, or lost with every disk, has no key anywhere. The restore notes that its repeat is a new write.
 

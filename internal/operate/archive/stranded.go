@@ -80,7 +80,7 @@ func (c Cluster) judgeStranded(ctx context.Context, g *goal, taken time.Time) er
 			return fmt.Errorf("its ledger cannot be read: %w", err)
 		}
 		page := response.GetListStranded()
-		if !page.Complete {
+		if !page.Complete && !hasMovedSince(g.present, parting) {
 			return fmt.Errorf("%w; wait until the other region has rejoined, or restore a copy with --as",
 				ErrSavedStranded)
 		}
@@ -97,4 +97,11 @@ func (c Cluster) judgeStranded(ctx context.Context, g *goal, taken time.Time) er
 	g.note("it gets its saved writes %d to %d, which may have been stranded or lost; "+
 		"unless one was replayed, its repeat is a new write", inForce+1, g.own.Seq)
 	return nil
+}
+
+// hasMovedSince shows that a takeover's stranded writes have all been filed, since no tenant moves before the rejoin.
+func hasMovedSince(t *pb.Tenant, takeover *pb.EpochChange) bool {
+	return slices.ContainsFunc(t.History, func(change *pb.EpochChange) bool {
+		return change.Epoch > takeover.Epoch && change.Cause == "move"
+	})
 }

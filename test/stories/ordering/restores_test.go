@@ -239,3 +239,15 @@ func TestAStrandedSkipThatIsMadeAgainGivesNoNumberTwice(t *testing.T) {
 		})
 	}
 }
+
+func TestATakeoverPassesTheEpochOfARestoreThatWasCutShort(t *testing.T) {
+	knownissue.Expect(t, 2580, "the takeover took the epoch down")
+	c := shop(t)
+	c.Cut()
+	c.Must(East, passSaved())
+	stranded := c.Do(East, order("stranded")).GetCommit().GetEpoch()
+	c.Strand("acme")
+	if epoch := c.EpochOfAWrite(West, "acme"); epoch <= stranded {
+		t.Errorf("the takeover took the epoch down from %d to %d", stranded, epoch)
+	}
+}
