@@ -9,6 +9,7 @@
 **Later.** That left backups that were 16 or more epochs apart, since an earlier one cannot have a landmark that came after it. From level 5 a shard keeps a tenant's creation when it trims the history, and shows it as `created`. That is then every backup's landmark, and needs no new member in a backup's line.
 
 **What stands.** A tenant that had lost its creation by then, after 48 epochs, still has a landmark that slides. So has a backup from before the upgrade was finished. Nothing stored can tell those from a namesake, and the restore refuses until it is named.
+That is still a known issue, shown by `TestBackupsWithNoCreationThatAreManyEpochsApartKnowEachOthersTenant`.
 
 **Cost.** Up to a kilobyte a tenant in a backup, before compression.
 

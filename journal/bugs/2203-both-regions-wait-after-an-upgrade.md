@@ -11,7 +11,7 @@ We first left the simulator alone, since a change of timing had made the seed pa
 
 **Was the wait necessary?** Yes. A second reader, which was a model, replayed the seed at `03800b89`. East's new history was confirmed only by the word, and had no lease when West lost its disks. So nobody remembered, and East's predecessor had been a survivor, whose lease cannot be waited out. Only an operator can end that.
 
-The reader also told the story by hand, with two restarted processes and a third node cut off. With no word, or with one that was taken, the cluster recovered by itself from the loss of West's disks. It waited once, when the word had ended the directory's wait and was then refused, since the election took longer than the word's 4 s. That refusal says to give the word again. So the simulator rightly counts a word when it is sent, and not when it is taken.
+The reader also told the story by hand, with two restarted processes and a third node cut off. With no word, or with one that was taken, the cluster recovered by itself from the loss of West's disks. It waited once, when the word had ended the directory's wait and was then refused, since the election took longer than the word's 4 s. That refusal says to give the word again. So the simulator rightly counts a word when it is sent, and not when it is taken. That a refused word has this effect is [bug 2740](2740-a-refused-word-ends-the-wait-for-a-machine.md).
 
 **Test.** The seed is kept.
 

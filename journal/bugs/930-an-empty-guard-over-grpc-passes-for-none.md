@@ -14,9 +14,12 @@ pointer. A node refuses any optional text that arrives empty, and needs no list 
 compiling. That left the bug to every Go program, and needed a second schema for reflection. A compile error is the
 better cost: it shows each place, and the changelog has the step.
 
-**What no node can mend.** Code that was generated from 0.2.0's schema encodes a request with an empty guard, byte for byte,
+**What is open.** Code that was generated from 0.2.0's schema encodes a request with an empty guard, byte for byte,
 as one with none. A node cannot tell which schema a caller has, so to refuse the first it would have to refuse every write without a guard.
 `TestAnEmptyGuardFromTheSecondReleasesSchemaIsRefused` shows the equal bytes, and is expected to fail. In Go, a nil `If` is none, and an empty one that is not nil is refused.
+
+A model second reader found that this does not rule a fix out. Today's schema could have a field that every caller must set, and a node could refuse an unguarded write that lacks it.
+That would stop the released gRPC callers until they were changed, which is a cost and no proof. It has not been tried.
 
 **Tests.** `TestAnEmptyGuardFromAStockProtobufLibraryIsRefused`, `TestAnEmptyGuardInAGoStructIsRefused` and
 `TestAnEmptyGuardInAStructFailsTheCall`. The program that first showed it sets `IfMatch` to a string, and no longer compiles.

@@ -192,3 +192,29 @@ They are still wider than the product for a retried item, which casts doubt on a
 ## The seed of bug 2202
 
 Seed 92001400271 was kept as one that passes, though [its bug](../bugs/2202-an-item-is-refused-for-its-number.md) is open. A change of timing brought the refusal back. The seed still runs, and is reported as a known issue if that refusal is all that is wrong. The checker excuses it in no other seed. Nobody else has read this.
+
+## From `60772399` to `c159e3c4`
+
+A model second reader, which wrote none of them, read these changes to existing tests, checkers, simulated operators and planted bugs. It judged by reading, and ran only what it changed. Nobody else has read its changes.
+
+| Where | What can pass now | Verdict |
+|---|---|---|
+| The marked test of [1180](../bugs/1180-a-rebuilt-cluster-refuses-another-backup.md) | It lost its mark, and was given tenants that show their creation | **Hid a bug.** Its former input still fails. That is a marked test and a known issue again |
+| [701](../bugs/701-a-replica-diverged-in-a-bulk-replay.md), as an exception | Acknowledged writes are undone after an upgrade from 0.2.0 | **Not shown to be unavoidable, and open again.** No binary can tell which steps were made, but one could file the doubtful writes |
+| [930](../bugs/930-an-empty-guard-over-grpc-passes-for-none.md), as an exception | An empty guard from 0.2.0's schema is none | **Not shown to be unavoidable, and open again.** A field that callers must set would avoid it, at the cost of a broken protocol |
+| [21](../bugs/21-the-ledger-was-given-writes-in-force.md) and the late decisions of 13, as an exception | An uncommitted write is filed, or such a quota made | Stands. The disks are those of a run in which it was acknowledged. No test shows the discard or the move |
+| [2](../bugs/02-a-gateway-queued-writes-in-a-cut.md), as an exception | A held write starts after its caller gave up | Stands. A hang-up can always arrive second. An expiry, which plain HTTP lacks, would only bound the delay |
+| The seed of 2202 | That refusal, and whatever a report leaves out after its first violations | **Too wide, and tightened.** A report that leaves any out fails. The seed no longer runs without a standing word |
+| `TestAReplayedCreationPassesTheTermsThatALoserLeftOut`, `TestARepeatSparesATenantThatARivalCreatedBeforeItsTakeover` | Each lost its write in the cut, at the oldest level too | **Covered less, and mended** |
+| `vouchForDoubted` | The status asks for a word 2 s later | **Wider than its reason,** since the directory's leader need not be new. It excuses only that delay |
+| Schemathesis | 507 from any operation, and 400 for a listed cause from six that were allowed none | **Wider than needed:** a read's 507 would pass, and so does the refusal of `1.0` for an integer. The other 400s are judged more strictly |
+| The story of [2471](../bugs/2471-hung-disks-that-keep-the-lease.md) | A cell's hung disks need `recover`, where the marked story demanded a takeover with no operator | **A weaker demand.** It stands, since a dead cell needs an operator too |
+| The story of [2470](../bugs/2470-a-leader-with-one-follower-stays.md) | A new connection loses no large message, and the leader stays | **A kinder fault,** which assumes the fix. Only a test of the transport fails without that, and none of a whole cluster |
+| `TestARollingRestart` | An unready node answers an old read until 3 s after the write | Stands. That is the promised bound |
+| `checkLag`, `checkScopedWrite`, `mayBeOfOtherHistory`, `mayShareNumbers`, `checkDiscard` | As in the tables above | Stand. `mayShareNumbers` also believes a discard of an item that may never have been refused, but that number is not in force twice |
+| `checkSpared`, `restsOnDoubt`, `followsGuardedAdd` | As above | Stand. The first is wider than the product's rule. The others excuse only a needless conflict |
+| `TestNoTenantIsCreatedAndNoQuotaChangedInACut`, `TestARestoreSparesTheSuccessorOfAStrandedDeletion`, the restore of an old backup in `test/upgrade` | A refusal, where each demanded success | Stand. The product refuses more, by design, and the first two demand that |
+| Stories that are told in each way | One case is left out for a rival, a rival's deletion has no key, and seven stories are marked with 2630 | Stand. Each is still told unmarked at the oldest level |
+| `TestNoOrderIsRestockedTwice`, and the archive's seeded days | A few orders of replay are sampled less often. A restock under a check may stop halfway. A gap lasts through a cut | Stand. The two excuses apply only to new histories |
+| The tests and the planted bug of mixing with 0.3.0 | They are deleted | Stands. That release is refused, which is tested |
+| The planted bug that calls hung shards writable | Its new catcher sets a status by hand | Stands. No whole recovery shows that the rule is needed |

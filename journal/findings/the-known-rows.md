@@ -14,7 +14,7 @@ Release 0.4.0 (`a0370cc6`) had admitted these losses and wrong answers. This is 
 | Loss | 1800: a losing rival's drop of an index leaves no entry | fixed; marked until the upgrade is finished | [2306](../bugs/2306-rival-takeovers-lost-an-index.md), [2451](../bugs/2451-indexes-before-the-upgrade-is-finished.md) |
 | Loss | `recover --keep` against an abandoned log | unavoidable for overwritten puts, and marked; deletes are filed | [2615](../bugs/2615-an-abandoned-log-loses-overwritten-puts.md) |
 | Loss | `recover --keep` files `both` writes | unavoidable, and marked | [2614](../bugs/2614-a-fork-undoes-writes-that-both-regions-had.md) |
-| Loss | 701: 0.2.0 is stopped just after a bulk replay | unavoidable, and marked | [701](../bugs/701-a-replica-diverged-in-a-bulk-replay.md) |
+| Loss | 701: 0.2.0 is stopped just after a bulk replay | open, and marked | [701](../bugs/701-a-replica-diverged-in-a-bulk-replay.md) |
 | Loss | A shard is damaged on all three replicas | fixed for deletes; unavoidable where no byte is left | [2611](../bugs/2611-a-destroyed-delete-was-not-filed.md) |
 | Loss | Orders after a destroyed Raft entry are lost | fixed for quotas and discards; marked for moves | [2613](../bugs/2613-orders-after-an-entry-that-both-regions-lost.md) |
 | Loss | A replica that was away during a false vouch is erased | was fixed already, and has tests | [Decision](../decisions/entries-that-leave-a-log.md) |
@@ -43,7 +43,7 @@ Release 0.4.0 (`a0370cc6`) had admitted these losses and wrong answers. This is 
 | Answer | 2102: a replaced replica files an uncommitted write | fixed | [2102](../bugs/2102-a-replaced-replica-files-an-uncommitted-write.md) |
 | Answer | 21: uncommitted writes are filed after a lossy restart | unavoidable, and marked | [21](../bugs/21-the-ledger-was-given-writes-in-force.md) |
 | Answer | 1114: a node that is cut off says `fenced` | marked; a fix was weighed, and not built | [1114](../bugs/1114-commands-did-not-go-around-a-cut-off-node.md) |
-| Answer | 930: an empty guard from 0.2.0's schema | unavoidable, and marked | [930](../bugs/930-an-empty-guard-over-grpc-passes-for-none.md) |
+| Answer | 930: an empty guard from 0.2.0's schema | open, and marked | [930](../bugs/930-an-empty-guard-over-grpc-passes-for-none.md) |
 | Answer | An older node or gateway ignores a gRPC field | fixed in this release; no later one can change 0.4.0 | [Decision](../decisions/feature-levels.md) |
 | Answer | 02, 22: a write starts after its caller gave up | unavoidable, and marked | [02](../bugs/02-a-gateway-queued-writes-in-a-cut.md) |
 | Answer | 13: a quota, discard or move of unknown outcome is made late | unavoidable, and marked for a quota | [21](../bugs/21-the-ledger-was-given-writes-in-force.md) |

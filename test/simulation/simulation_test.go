@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
+	"regexp"
 	"runtime"
 	"slices"
 	"strconv"
@@ -242,6 +243,8 @@ func TestRecoveryUnderLoad(t *testing.T) {
 
 func TestSeedsThatOnceFailed(t *testing.T) { runAll(t, keptSeeds(t)) }
 
+var moreViolations = regexp.MustCompile(`(?m): and \d+ more$`)
+
 // Bug 2202 is open, and whether its seed meets it changes with every change of timing. A story shows it each time.
 func TestTheSeedOfAnItemThatIsRefusedForItsNumberShowsNothingElse(t *testing.T) {
 	const seed = 92001400271
@@ -251,7 +254,9 @@ func TestTheSeedOfAnItemThatIsRefusedForItsNumberShowsNothingElse(t *testing.T) 
 			strings.Contains(v.Summary, "cannot be replayed for its number")
 		return !needlessRefusal || !strings.Contains(v.String(), "number may have been given to another")
 	}
+	// A report keeps only the first few violations of a rule, and the rest may be of any bug.
 	if result.Err != nil && result.Report != nil && result.Err.Error() == fmt.Sprint(result.Report.Err()) &&
+		!moreViolations.MatchString(result.Err.Error()) &&
 		!slices.ContainsFunc(result.Report.Violations, ofAnotherBug) {
 		t.Skip("ran, and failed as expected: bug 2202 is a known issue")
 	}

@@ -85,7 +85,7 @@ func TestAStepOfTheSecondReleaseEndsWhereItDid(t *testing.T) {
 
 // Both shards have the same disk and the same entry. In release 0.2.0 one had restarted before the step, and the other not.
 func TestAStepOfTheSecondReleaseIsAppliedAgainAsItWasAcknowledged(t *testing.T) {
-	knownissue.Stands(t, 701, `it had replayed \d+ writes, and after a restart \d+`)
+	knownissue.Expect(t, 701, `it had replayed \d+ writes, and after a restart \d+`)
 	steady, restarted := withAnUndoneTenant(t), withAnUndoneTenant(t)
 	restarted.reload()
 	step := &shardpb.ReplayClean{Step: &pb.ReplayStep{Order: 1}, Items: smallStrandedWrites}

@@ -87,7 +87,7 @@ func TestAnEmptyGuardFromAStockProtobufLibraryIsRefused(t *testing.T) {
 
 // In the schema of release 0.2.0 no text is optional, so a library does not send an empty one.
 func TestAnEmptyGuardFromTheSecondReleasesSchemaIsRefused(t *testing.T) {
-	knownissue.Stands(t, 930, "it has the very bytes of an operation with no guard")
+	knownissue.Expect(t, 930, "it has the very bytes of an operation with no guard")
 	file := protodesc.ToFileDescriptorProto((&pb.Op{}).ProtoReflect().Descriptor().ParentFile())
 	for _, message := range file.MessageType {
 		if message.GetName() == "Op" {

@@ -6,6 +6,7 @@ import (
 	"tidewell.dev/homeport/internal/core/shard"
 	"tidewell.dev/homeport/internal/operate/snapshot"
 	pb "tidewell.dev/homeport/proto/homeportv1"
+	"tidewell.dev/homeport/test/knownissue"
 )
 
 // savedAfter returns a backup's line for a tenant that has had an epoch each millisecond, from a time on. The
@@ -53,6 +54,11 @@ func TestATenantThatOneBackupCreatedIsKnownToAnother(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestBackupsWithNoCreationThatAreManyEpochsApartKnowEachOthersTenant(t *testing.T) {
+	knownissue.Expect(t, 1180, "does not know the tenant")
+	demandKnownToEachOther(t, savedAfter(t, 20, 1000), savedAfter(t, 20+landmarkAge, 1000))
 }
 
 func TestBackupsThatAreManyEpochsApartKnowEachOthersTenant(t *testing.T) {

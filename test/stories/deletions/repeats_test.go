@@ -66,6 +66,10 @@ func TestARepeatSparesATenantThatARivalCreatedBeforeItsTakeover(t *testing.T) {
 	InWays(t, []Way{ByACutBeforeTheUpgrade, ByAFailingLink}, func(t *testing.T) {
 		c := withAcme(t, TwoSites)
 		c.CutOff(East, CreationUnder("first", "shop", East))
+		writesInACut := WayOf(t) == ByACutBeforeTheUpgrade // A later level waits until the creation is safe.
+		if writesInACut {
+			c.Must(East, Put("shop", "kept", "1", ""))
+		}
 		for _, n := range c.Nodes[East] {
 			n.Machine.Pause()
 		}
@@ -80,7 +84,9 @@ func TestARepeatSparesATenantThatARivalCreatedBeforeItsTakeover(t *testing.T) {
 			n.Machine.Resume()
 		}
 		c.Ended(East, c.Begin(East, ConfirmDown(West)), "done")
-		c.Must(East, Put("shop", "kept", "1", ""))
+		if !writesInACut {
+			c.Must(East, Put("shop", "kept", "1", ""))
+		}
 		c.Expect(pb.Code_CODE_UNAVAILABLE, East, deletion("shop", "once"))
 		c.Must(East, Get("shop", "kept", ""))
 	})

@@ -273,6 +273,9 @@ func TestAReplayedCreationPassesTheTermsThatALoserLeftOut(t *testing.T) {
 	InWays(t, []Way{ByACutBeforeTheUpgrade, ByAFailingLink}, func(t *testing.T) {
 		c := TwoSitesWithATenantEach(t)
 		c.CutOff(West, Creation("cogs", West))
+		if WayOf(t) == ByACutBeforeTheUpgrade { // A later level takes no write until the creation is safe.
+			c.EpochOfAWrite(West, "cogs")
+		}
 		c.Freeze(East)
 		c.TakeOverAfterAStall(West)
 		undone := c.EpochOfAWrite(West, "cogs")
