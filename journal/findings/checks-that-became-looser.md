@@ -193,7 +193,7 @@ They are still wider than the product for a retried item, which casts doubt on a
 
 Seed 92001400271 was kept as one that passes, though [its bug](../bugs/2202-an-item-is-refused-for-its-number.md) is open. A change of timing brought the refusal back. The seed still runs, and is reported as a known issue if that refusal is all that is wrong. The checker excuses it in no other seed. Nobody else has read this.
 
-## From `60772399` to `c159e3c4`
+## From `60772399` to `57406881`
 
 A model second reader, which wrote none of them, read these changes to existing tests, checkers, simulated operators and planted bugs. It judged by reading, and ran only what it changed. Nobody else has read its changes.
 
@@ -218,3 +218,4 @@ A model second reader, which wrote none of them, read these changes to existing 
 | `TestNoOrderIsRestockedTwice`, and the archive's seeded days | A few orders of replay are sampled less often. A restock under a check may stop halfway. A gap lasts through a cut | Stand. The two excuses apply only to new histories |
 | The tests and the planted bug of mixing with 0.3.0 | They are deleted | Stands. That release is refused, which is tested |
 | The planted bug that calls hung shards writable | Its new catcher sets a status by hand | Stands. No whole recovery shows that the rule is needed |
+| `TestARestoreKeepsOrNamesTheEarlierWritesThatWereReplayedLater` | Its link takes 2 ms, and not the default | Stands. It has gained 32 moves, a cut still strands its writes, and no assertion is gone |
