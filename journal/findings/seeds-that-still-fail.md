@@ -7,7 +7,7 @@ Some hundreds of fresh seeds ran beside the fixes, and two failed. Later changes
 | Seed | Fails at | What the checker says | A lead |
 |---|---|---|---|
 | 60001000021 | `ead88425` | A number was given twice | Traced: the checker's. Two histories wrote under one epoch, and it put a lost write of the first on the branch of the second. With the later `mayBeOfOtherHistory` the seed passes at that commit |
-| 60000000060 | About `b776f41c` | A write was discarded, and a replay of it was not | Traced, and the checker's. A commit had resolved the write's item, and its stranded replay was filed later and discarded. Neither was open or made. The seed passes at that commit once the checker allows for that |
+| 60000000060 | About `b776f41c` | A write was discarded, and a replay of it was not | Traced, and the checker's. A commit had resolved the write's item, and its stranded replay was filed later and discarded. Neither was open or made. The checker allows for that. The seed was not seen to pass with it at that commit |
 
 ## Not traced
 

@@ -34,3 +34,22 @@ func TestAnOrderThatFollowedAStrandedExpiryIsReplayed(t *testing.T) {
 		c.WantRecord("stock", `{"n":2}`)
 	})
 }
+
+// Bob's hold is still open. But Ann's is in force, by her retry, and her next write puts its time off.
+func TestAnEarlierGuardFreesNoRecordThatALaterWriteHasMade(t *testing.T) {
+	c := withCarts(t)
+	c.Must(East, Put("acme", "stock", `{"n":5}`, ""))
+	c.Converge()
+	hold := func(key string) *pb.Request {
+		put := cart(c, "seat", time.Minute).GetCommit().Ops[0]
+		put.IfAbsent = true
+		request := commitOf(put, &pb.Op{Key: "stock", Add: &pb.Add{Path: "/n", By: -1}})
+		request.GetCommit().IdempotencyKey = &key
+		return request
+	}
+	anns := hold("ann")
+	c.Strand("acme", hold("bob"), commitOf(&pb.Op{Key: "seat"}), anns, putOff("seat"))
+	c.Must(West, anns)
+	c.BringBack(East)
+	wantKept(c, West, "seat stock")
+}

@@ -2,6 +2,7 @@ package reads
 
 import (
 	"bytes"
+	"maps"
 	"slices"
 	"strings"
 
@@ -59,7 +60,7 @@ func (r *Reading) GatherSpared(x Expiring, s *Spared, afresh bool) (whole bool) 
 	case r.LacksItems(x.Tenant):
 		*s = Spared{all: true}
 		return true
-	case s.open == 0 || s.open != open && (len(s.absent) > 0 || afresh && s.from == nil):
+	case s.open == 0 || s.open != open && (s.absent != nil || afresh && s.from == nil):
 		*s = Spared{open: open}
 	case s.from != nil:
 		start = r.Item(s.from)
@@ -88,7 +89,8 @@ func (r *Reading) GatherSpared(x Expiring, s *Spared, afresh bool) (whole bool) 
 func (r *Reading) spareNamed(x Expiring, s *Spared, stored []byte) {
 	var outline shardpb.ItemOutline
 	r.Check(outline.UnmarshalVTUnsafe(stored))
-	if outline.State != ledger.Open {
+	open := outline.State == ledger.Open
+	if !open && len(s.absent) == 0 {
 		return
 	}
 	item := &shardpb.Item{}
@@ -100,6 +102,10 @@ func (r *Reading) spareNamed(x Expiring, s *Spared, stored []byte) {
 	var asked shardpb.Entry // It has the records that were only checked, too.
 	r.Check(asked.UnmarshalVTUnsafe(item.Write.Asked.GetOps()))
 	branch := xxh3.Hash(ledger.BranchOf(item))
+	if !open {
+		s.noteClosed(branch, item.Write)
+		return
+	}
 	for _, op := range slices.Concat(asked.Ops, item.Write.Ops) {
 		if strings.HasPrefix(op.Key, x.Prefix) {
 			s.note(branch, op.Key, op.IfAbsent)
@@ -109,6 +115,16 @@ func (r *Reading) spareNamed(x Expiring, s *Spared, stored []byte) {
 		s.dropRepeats()
 	}
 	s.all = s.all || !ledger.HasOps(item.Write) || len(s.absent) > mostSpared
+}
+
+// noteClosed takes a write that may be in force. The branch's later items then rest on the records that are there.
+func (s *Spared) noteClosed(branch uint64, write *shardpb.Entry) {
+	if !ledger.HasOps(write) {
+		maps.DeleteFunc(s.absent, func(named branchsRecord, _ bool) bool { return named.branch == branch })
+	}
+	for _, op := range write.Ops {
+		delete(s.absent, branchsRecord{branch, xxh3.HashString(op.Key)})
+	}
 }
 
 // note takes a branch's operations in their order.

@@ -35,7 +35,7 @@ func (j Judging) restsOnUnmarked(op *edit.Op, guarded []FieldMark) bool {
 		}
 	}
 	othersWrote := foreign > j.fork || slices.ContainsFunc(writers, j.isAnothers)
-	if othersWrote && j.branchWroteUnmarked(op.Key, edits) {
+	if othersWrote && j.branchWroteUnmarked(op, edits) {
 		return true
 	}
 	// An ETag matches only the very document that it names (holdsRemakeOf).
@@ -61,8 +61,8 @@ func (j Judging) wouldMark(seq uint64, key string, marks []FieldMark) bool {
 
 // branchWroteUnmarked reports whether a write before the item in its branch put or deleted a record, or left one of
 // some marks of edits, and has had no replay that marks its overrides.
-func (j Judging) branchWroteUnmarked(key string, edits []FieldMark) (wrote bool) {
-	w := j.item.Write
+func (j Judging) branchWroteUnmarked(op *edit.Op, edits []FieldMark) (wrote bool) {
+	w, key := j.item.Write, op.Key
 	branch := FindFork(j.WatchOf(w.Tenant), j.item)
 	if branch == nil || ledger.IsRescued(j.item) {
 		return false
@@ -86,8 +86,8 @@ func (j Judging) branchWroteUnmarked(key string, edits []FieldMark) (wrote bool)
 		return true
 	}
 	j.DeletesOf(w.Tenant, key, func(other *shardpb.Item) { wrote = wrote || isUnmarked(other) })
-	if wrote {
-		return true
+	if wrote || op.IfAbsent { // Such a guard found no record, so only a delete can have met it.
+		return wrote
 	}
 	found, known := j.foundIn(key)
 	if !known {
