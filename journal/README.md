@@ -108,6 +108,7 @@ sketch that we began from, and *the peak* is [benchmarks/workloads/peak.json](..
 - [Who leads a shard](decisions/who-leads.md): one policy in place of five rules, and why the first balancer went (*partly superseded*)
 - [One judgement of a node's health](decisions/one-judgement-of-health.md): telling a sick node from a busy one, and giving up a move
 - [Judging a leader by its progress](decisions/judging-a-leader-by-its-progress.md): the work that gets done, in place of a list of timed calls
+- [Paths that lose large packets](decisions/paths-that-lose-large-packets.md)
 - [Lasting imbalance](decisions/lasting-imbalance.md): shards move for load and size again, copies go side by side, and a rebuild fills no disk
 - [A full disk, and a small budget](decisions/a-full-disk-and-a-small-budget.md): a reserve to start in, and where 128 MiB went (*partly superseded*)
 - [Shedding load](decisions/shedding-load.md): refusing early, at the expense of whoever floods (*superseded*)
@@ -265,6 +266,8 @@ sketch that we began from, and *the peak* is [benchmarks/workloads/peak.json](..
 - [What the fixes of 0.3.0 cost](findings/what-the-fixes-cost.md)
 - [Seeds that still fail](findings/seeds-that-still-fail.md)
 - [Checks that became looser](findings/checks-that-became-looser.md)
+- [Stories at the shipped level](findings/stories-at-the-shipped-level.md)
+- [The known rows](findings/the-known-rows.md): what became of each loss and wrong answer that 0.4.0 admitted
 - [The checks that CI does not run](findings/the-checks-that-ci-does-not-run.md): planted bugs, fuzzing, torture and schemathesis before 0.4.0
 - [The write tail on one machine](findings/the-tail-on-one-machine.md): the shared disk showed, and training did not
 - [Where a write waits](findings/where-a-write-waits.md): the stages of the typical and the slowest writes, the leader's loop, and three leaders a cell
@@ -883,6 +886,7 @@ what that cost, which test shows it and who found it.
 - [2349. Idle consumers wedge a partition of the feed](bugs/2349-idle-consumers-wedge-a-partition.md)
 - [2350. `verify` gave up on a busy cluster](bugs/2350-verify-gave-up-on-a-busy-cluster.md)
 - [2351. The archive's first copy fell behind the peak](bugs/2351-the-first-copy-fell-behind.md)
+- [2352. A summary of the ledger used one processor of a region](bugs/2352-a-summary-used-one-processor.md)
 - [2353. A routine move made a node unready](bugs/2353-a-routine-move-made-a-node-unready.md)
 - [2354. A successor was excused for ever](bugs/2354-a-successor-was-excused-for-ever.md)
 - [2355. A stall began the wait for a takeover again](bugs/2355-a-stall-began-the-wait-for-a-takeover-again.md)
@@ -948,6 +952,51 @@ what that cost, which test shows it and who found it.
 - [2523. A replayed restore disowned the survivor's writes](bugs/2523-a-replayed-restore-disowned-the-survivors-writes.md)
 - [2524. A replayed restore misses the writes that were replayed with it](bugs/2524-a-replayed-restore-misses-replayed-writes.md)
 - [2543. A leader with a wrong MTU could not be dialled](bugs/2543-a-leader-with-a-wrong-mtu-could-not-be-dialled.md)
+- [2550. Equal adds on a returning disk counted once](bugs/2550-equal-adds-on-a-returning-disk-counted-once.md)
+- [2570. A restore in an outage lost a repeated order](bugs/2570-a-restore-in-an-outage-lost-a-repeated-order.md)
+- [2571. A restore from a file confirmed an undone order](bugs/2571-a-restore-from-a-file-confirmed-an-undone-order.md)
+- [2572. A restore revived a stranded sale, which was then made twice](bugs/2572-a-restore-revived-a-stranded-sale.md)
+- [2573. A second rebuild took epochs and numbers back](bugs/2573-a-second-rebuild-took-numbers-back.md)
+- [2574. A restore missed a cut that only one region had seen](bugs/2574-a-restore-missed-a-cut-that-one-region-saw.md)
+- [2575. A restore beside a bulk replay deleted earlier orders](bugs/2575-a-restore-beside-a-bulk-replay.md)
+- [2576. A restore to a losing rival's time sold twice, and dropped an order](bugs/2576-a-restore-to-a-rivals-time.md)
+- [2577. A restore's stranded skip gave a number twice](bugs/2577-a-stranded-skip-gave-a-number-twice.md)
+- [2578. A sound restore failed for a retry that it had](bugs/2578-a-sound-restore-named-a-saved-retry.md)
+- [2579. A record's history went back after a damaged copy](bugs/2579-a-history-went-back-after-a-damaged-copy.md)
+- [2580. A takeover after a restore's stranded raise takes an epoch down](bugs/2580-a-stranded-raise-takes-an-epoch-down.md)
+- [2590. Bursts on a narrow network made leaders sick](bugs/2590-bursts-on-a-narrow-network-made-leaders-sick.md)
+- [2591. A small read waited behind large pages](bugs/2591-a-small-read-waited-behind-large-pages.md)
+- [2592. A detour never ended under load](bugs/2592-a-detour-never-ended-under-load.md)
+- [2593. A busy leader that loses packets can stay](bugs/2593-a-busy-leader-that-loses-packets-can-stay.md)
+- [2610. A log was trimmed over a damaged checkpoint](bugs/2610-a-log-was-trimmed-over-a-damaged-checkpoint.md)
+- [2611. A destroyed delete was not filed](bugs/2611-a-destroyed-delete-was-not-filed.md)
+- [2612. A salvaged write gave a rival's number](bugs/2612-a-salvaged-write-gave-a-rivals-number.md)
+- [2613. Orders after an entry that both regions lost](bugs/2613-orders-after-an-entry-that-both-regions-lost.md)
+- [2614. A fork undoes writes that both regions had](bugs/2614-a-fork-undoes-writes-that-both-regions-had.md)
+- [2615. An abandoned log loses overwritten puts](bugs/2615-an-abandoned-log-loses-overwritten-puts.md)
+- [2616. Verify overlooked indexes and sequences](bugs/2616-verify-overlooked-indexes-and-sequences.md)
+- [2630. A retried quota undoes a later one after an operator's takeover](bugs/2630-a-retried-quota-undoes-a-later-one.md)
+- [2631. A deleted tenant's quota came back by a re-seed or a returning disk](bugs/2631-a-deleted-tenants-quota-came-back.md)
+- [2632. A purged key stayed as a page's bound](bugs/2632-a-purged-key-stayed-as-a-pages-bound.md)
+- [2650. A replay gave a number that was given after a move](bugs/2650-a-replay-gave-a-number-that-followed-a-move.md)
+- [2651. A page's lag left out a damaged tenant](bugs/2651-a-pages-lag-left-out-a-damaged-tenant.md)
+- [2652. A spared record blocked the order that followed its expiry](bugs/2652-a-spared-record-blocked-the-order-that-followed-its-expiry.md)
+- [2653. A refusal of large headers ended in a reset](bugs/2653-a-refusal-of-large-headers-ended-in-a-reset.md)
+- [2654. A client queried the index that it had deleted](bugs/2654-a-client-queried-the-index-that-it-had-deleted.md)
+- [2655. A lag rested on a losing rival's sighting](bugs/2655-a-lag-rested-on-a-losing-rivals-sighting.md)
+- [2656. A takeover shifted no number](bugs/2656-a-takeover-shifted-no-number.md)
+- [2657. Expiry waited for a backlog](bugs/2657-expiry-waited-for-a-backlog.md)
+- [2658. A short build was ready in a cut](bugs/2658-a-short-build-was-ready-in-a-cut.md)
+- [2659. A session was told of another's write](bugs/2659-a-session-was-told-of-anothers-write.md)
+- [2660. A retry late in its hour was not matched](bugs/2660-a-late-retry-was-not-matched.md)
+- [2661. A late disk filed a retried write as missing](bugs/2661-a-late-disk-filed-a-retried-write-as-missing.md)
+- [2662. A snapshot told its reader to write again](bugs/2662-a-snapshot-told-its-reader-to-write-again.md)
+- [2700. This release ran beside 0.3.0](bugs/2700-this-release-ran-beside-the-third.md)
+- [2701. A lost value hid an odd replica](bugs/2701-a-lost-value-hid-an-odd-replica.md)
+- [2702. A restore and a recovery can use up a tenant's numbers](bugs/2702-a-restore-and-a-recovery-use-up-the-numbers.md)
+- [2703. A first number after many moves was not 1](bugs/2703-a-first-number-after-many-moves.md)
+- [2704. A bump passes only eight forgotten epochs](bugs/2704-a-bump-passes-only-eight-forgotten-epochs.md)
+- [2740. A refused word ends the wait for a machine](bugs/2740-a-refused-word-ends-the-wait-for-a-machine.md)
 
 ## Old words and new
 

@@ -117,7 +117,7 @@ A second reader, which was a model, went through the changes from `a0370cc6` to 
 | `noneDue` | A record outlives its minute while an open item names it | 2302 | Stands. `checkSpared` demands that it stays, except after lost disks or a false word |
 | `noteWord` | An operator is needed after a word for the region | [2203](../bugs/2203-both-regions-wait-after-an-upgrade.md) | Stands. A machine must be missing then, and another must have restarted. It excuses only a wait, which a second reader found necessary |
 | `failing_seeds_test.go` | Its five seeds are now kept as seeds that pass | Two bugs were mended | Stands. 2201 and 2202 are open, and each has a test that is expected to fail |
-| `TestTheKnownIssuesAreTheTestsThatAreExpectedToFail` | A bug under "Without a test" has none | That table is new | The others are checked as before. Its 13 rows are open bugs that still lack a test |
+| `TestTheKnownIssuesAreTheTestsThatAreExpectedToFail` | A bug under "Without a test" had none | That table was new | Undone. Each of its rows is fixed or has a marked test, and the table is gone |
 | `TestExpiryGoesOnAfterAReseedAndALostOneIsNotFiled`, and the story of rivals that begin with an expiry | One clears the losses first, and the other proposes its own expiries | 2302 | Stand |
 | `TestANodeIsNotReadyWithoutAReplicaThatItShouldHold` | The node is ready until the leaver dies | [2353](../bugs/2353-a-routine-move-made-a-node-unready.md) | Stands. Both answers are demanded |
 | `TestAHandOverThatKeepsFailingIsTriedLessAndLess` | It drops only the invitations, and not all of Raft's messages | A hung leader now steps down | Stands. The bound is unchanged |

@@ -1,6 +1,29 @@
 # Seeds that still fail
 
-## On the way to 0.5.0
+## From `60772399` to `eb469c9f`
+
+5,011 fresh seeds ran on the newest commit of each moment, with last digits from 500001. Each drew its own mixture of the ranges. 33 failed: 15 of the first 1,100 and 2 of the last 1,250.
+
+| Seeds | What the checker said | Cause |
+|---|---|---|
+| 152008500819 | A number was given twice | The product: [2656](../bugs/2656-a-takeover-shifted-no-number.md) |
+| 20151007500414 | A page understates its lag | The product: [2651](../bugs/2651-a-pages-lag-left-out-a-damaged-tenant.md) |
+| 152007500820, 152518501016 | The same | The product: [2655](../bugs/2655-a-lag-rested-on-a-losing-rivals-sighting.md). 142007502161, 140001503063 and 142018503502 have rivals too, and were not traced |
+| 140501504606 | A later page was `lost` | The product: [2662](../bugs/2662-a-snapshot-told-its-reader-to-write-again.md) |
+| 62001500133, 62008500169, 20012007501011, 60607501070, 20063000500286 | A needless `guard`, or ledgers that differ | The product: [1570](../bugs/1570-a-forced-write-meets-the-next-guard.md). 80007503236 says the same, and was not traced |
+| 142007503909 | A conflict that nothing accounts for | Open bug [2202](../bugs/2202-an-item-is-refused-for-its-number.md) |
+| 62501500316, 10007500160 | A number was given twice | The checker. The first led to [2650](../bugs/2650-a-replay-gave-a-number-that-followed-a-move.md) |
+| 12500502264 | A successor's epoch is no higher | The checker took a rival's namesake for a predecessor |
+| 151007502195, 151000502296 | An archive's page understates its lag | The checker did not allow for the tenant that the page names as `damaged` |
+| 22508502302 | A record outlived its time | A mistake of that day in the checker, which passed over rescued items. Four more said the same before it was mended, and were not traced |
+| 12001500248, 151000500478 | The survivor keeps every log | The simulator did not see that a log was abandoned, since only its older half goes. 12008500883 and 1017501112 say the same, and were not traced |
+| 60008502692, 20062000501327 | The status asks for no word | The simulator asked a leader of the directory that was under 2 s old |
+| 22007502566 at `21f2bb02` | A refused write was applied | **Read, and not mended.** Copies made one keyed delete in two histories. The checker seems to match the second with an earlier, refused delete of that record |
+| 20007501888 at `999ed928` | An item does not say that its record was written since | **Not traced.** It has rival takeovers |
+
+Three more failed on trees that were not kept, and are **not traced**: 1078000029 (the status understated its lag), 1077000026 (a needless `guard`) and 80007900030. The first two pass on later commits, which shows little.
+
+## Before that
 
 Some hundreds of fresh seeds ran beside the fixes, and two failed. Later changes of timing make both pass, so neither has a marked test.
 

@@ -41,8 +41,7 @@ func expectListed(t *testing.T, function, text string) {
 }
 
 func TestTheKnownIssuesAreTheTestsThatAreExpectedToFail(t *testing.T) {
-	tested, _, _ := strings.Cut(read(t, "docs/reference/known-issues.md"), "## Without a test")
-	expectListed(t, "Expect", read(t, "README.md")+tested)
+	expectListed(t, "Expect", read(t, "README.md")+read(t, "docs/reference/known-issues.md"))
 }
 
 func TestThePromisesExceptEachRunThatStands(t *testing.T) {
