@@ -13,3 +13,5 @@
 **Test.** `TestARestoreGivesBackTheWholeTenant`, `TestTheToolsFindEachObstacleBeforeTheyWrite`, `backup.txtar`, `TestATenantThatWasMadeReadyIsFilledOnlyAboveTheSavedEpochs`, `TestARestoreRaisesTheEpochOfATenantThatExists` and `TestAStrandedRaiseOfARestoreSwallowsNoEpochBump`.
 
 **Found by** a model, testing on real processes.
+
+The script that first showed a backup with no `numbers` rolls from 0.3.0, which this release does not mix with. It held until that was ended, and holds when it rolls from 0.4.0.
