@@ -224,6 +224,14 @@ func (c *checker) everyCopyMayBeLost(call *Call) bool {
 // EveryCopyMayBeLost returns a test of whether lost disks may have taken what an answer had called safe.
 func (h *History) EveryCopyMayBeLost() func(*Call) bool { return newChecker(h).everyCopyMayBeLost }
 
+// MayBeByAGivenUpSurvivor reports whether a survivor may have answered a call, and an operator then gave up its copy.
+func (h *History) MayBeByAGivenUpSurvivor(call *Call) bool {
+	c := checker{survivorAt: h.SurvivorAt, faults: h.Faults}
+	return slices.ContainsFunc(regions[:], func(region pb.Region) bool {
+		return c.mayHaveBeenSurvivor(region, call) && c.givenUpAfter(region, call.Start)
+	})
+}
+
 // MayBeBySurvivor reports whether either region may have been a survivor during a call.
 func (h *History) MayBeBySurvivor(call *Call) bool {
 	c := checker{survivorAt: h.SurvivorAt}

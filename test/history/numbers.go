@@ -164,7 +164,10 @@ func heldByItsNumber(item *pb.StrandedWrite) bool {
 // mayHaveBeenOnOneDisk reports whether an item is refused for its number, was never acknowledged, and is of a log that
 // restarted on disks which might have been old.
 func (t *tenant) mayHaveBeenOnOneDisk(w *write) bool {
-	return heldByItsNumber(w.item) && w.firstAck() == nil && t.lossListed(writerOf(w.epoch))
+	// While its tenant's creation is open, force_refusal speaks of that, and only the conflict of its turn.
+	numbered := slices.ContainsFunc(w.item.GetAsked(), func(op *pb.Op) bool { return op.Next != nil })
+	held := heldByItsNumber(w.item) || numbered && t.hasCreation(pb.StrandedState_STRANDED_STATE_OPEN)
+	return held && w.firstAck() == nil && t.lossListed(writerOf(w.epoch))
 }
 
 // mayShareNumbersWithRival reports whether an item is refused for its number, and is of a tenant that the loser of rival

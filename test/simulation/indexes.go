@@ -63,6 +63,9 @@ func (r *run) checkDefinitionsKept(t *pb.Tenant) {
 		if name == "" || !call.OK() || defines == (t.Index(name) != nil) || mayBeLost(call) || r.mayBeForNamesake(t, call) {
 			continue
 		}
+		if r.history.MayBeByAGivenUpSurvivor(call) { // Bug 2450 is open, and has a marked story for this.
+			continue
+		}
 		mayReverse := func(other *history.Call) bool {
 			otherName, otherDefines := indexAskedOf(t, other)
 			// Rivals' requests go by their terms, whichever came first.

@@ -69,3 +69,18 @@ func TestAWriteThatBothRegionsHadStaysInForceWhicheverSideIsKept(t *testing.T) {
 	keepWestAgainst(c, former)
 	Equal(c, "the number of those puts that are in the ledger", len(c.ItemsFor("seat")), 0)
 }
+
+func TestTheIndexesOfASideThatIsGivenUpAreDefinedAgain(t *testing.T) {
+	knownissue.Expect(t, 2450, "the number of indexes is 0")
+	c := NewCluster(t, smallBudget, WithOneLog)
+	c.Attend()
+	c.Create("zenith", West)
+	put := &pb.PutIndexRequest{Tenant: "zenith", Name: "seats", Definition: &pb.IndexDefinition{Fields: []string{"/seat"}}}
+	keepWestAgainst(c, goOnFromOldDisks(c, East, func(*Cluster) {
+		c.Kill(West)
+		c.AwaitOwner("zenith", East)
+		c.Must(East, &pb.Request{Body: &pb.Request_PutIndex{PutIndex: put}})
+		c.Overspend(East, "zenith")
+	}))
+	Equal(c, "the number of indexes", len(c.Tenant(West, "zenith").Indexes), 1)
+}
