@@ -222,9 +222,10 @@ A model second reader, which wrote none of them, read these changes to existing 
 
 ## After the last merges
 
-These two have had no second reader.
+These have had no second reader.
 
 | Rule | Change | Why |
 |---|---|---|
 | `checkDefinitionsKept` | It passes over a survivor's request if an operator then gave up that region's copy | Seed 1008000002. **This hides a form of open bug [2450](../bugs/2450-a-lost-definition-does-not-return.md),** which has a marked story for it. In 0.4.0 the rule was off after any false word |
 | `mayHaveBeenOnOneDisk` | It also takes a numbered item whose tenant's creation is open | Seed 7200205. The write was never acknowledged, and is rightly `guard` in its turn. Its `force_refusal` speaks of the creation, and not of the number |
+| `TestTheToolsTellWhatADeposedRegionHasFromWhatIsInForce` | The one tenant that it restores is a further, sound one. It demands the refusal of the tenant whose backup has a stranded write | Bug 2572: that restore let the write be made twice |

@@ -292,7 +292,8 @@ func TestARestoreJudgesTheTenantsThatItsPlanDidNotSee(t *testing.T) {
 func TestTheToolsTellWhatADeposedRegionHasFromWhatIsInForce(t *testing.T) {
 	t.Parallel()
 	c := releases.StartBeforeUpgrade(t, local.Options{Shards: 1})
-	homeport(t, c, "tenant", "create", "shop", "--home", "east")
+	homeport(t, c, "tenant", "create", "shop", "sound", "--home", "east")
+	homeport(t, c, "put", "sound", "k", "1", "--both")
 	homeport(t, c, "put", "shop", "k", "1", "--both")
 	c.Must(c.Cut())
 	homeport(t, c, "put", "shop", "stranded", "1")
@@ -317,8 +318,8 @@ func TestTheToolsTellWhatADeposedRegionHasFromWhatIsInForce(t *testing.T) {
 		t.Errorf("somebody else has a name, and the plan is %+v", plan)
 	}
 	totals, err := tools.Restore(t.Context(), backup, plan)
-	if totals.Tenants != 1 || !errors.Is(err, client.ErrConflict) {
-		t.Errorf("East may have deleted a tenant, and the restore returned %+v and %v", totals, err)
+	if totals.Tenants != 1 || !errors.Is(err, client.ErrConflict) || !errors.Is(err, archive.ErrSavedStranded) {
+		t.Errorf("one tenant is sound, East may have deleted one, one has a stranded write, and the restore returned %+v and %v", totals, err)
 	}
 }
 
