@@ -94,7 +94,7 @@ func (t *tenant) oldDisksOwnUp(at time.Duration) bool {
 
 // vouchedForOldDisks reports whether a region was told, between two times, that disks which had been rolled back were current.
 func (c *checker) vouchedForOldDisks(region pb.Region, start, end time.Duration) bool {
-	return slices.ContainsFunc(c.calls, func(call *Call) bool {
+	return slices.ContainsFunc(c.vouches, func(call *Call) bool {
 		rolledBack := func(f *Fault) bool {
 			return f.Kind == OldDisks && f.Target == region.Name() && f.overlaps(call.Start, call.End)
 		}
@@ -135,7 +135,7 @@ func (c *checker) copyGivenUp(region pb.Region, at time.Duration) bool {
 func (c *checker) bothCopiesGivenUp(writer pb.Region, at time.Duration) bool {
 	gaveUp := func(call *Call) bool { return call.Request.GetVouch().GetFor() == "disks" && call.End >= at }
 	return c.copyGivenUp(writer.Other(), at) &&
-		(c.disksLostIn(writer, at) && c.disksLostIn(writer.Other(), at) || c.during(AbandonedLog, at, forever) != nil || slices.ContainsFunc(c.calls, gaveUp))
+		(c.disksLostIn(writer, at) && c.disksLostIn(writer.Other(), at) || c.during(AbandonedLog, at, forever) != nil || slices.ContainsFunc(c.vouches, gaveUp))
 }
 
 // givenUpSince reports whether an operator later let the other region take over, though that had lost disks.
@@ -174,7 +174,7 @@ func (c *checker) forkChosenAgainst(w *write, after *Call) bool {
 }
 
 func (c *checker) keptOldDisks(after *Call) bool {
-	return slices.ContainsFunc(c.calls, func(call *Call) bool {
+	return slices.ContainsFunc(c.vouches, func(call *Call) bool {
 		chose := call.Request.GetVouch().GetFor() == "fork" && !call.NotApplied()
 		return chose && call.End >= after.Start && c.disksLostIn(call.Region, after.Start)
 	})

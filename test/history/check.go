@@ -16,6 +16,7 @@ type checker struct {
 
 	*Report
 	calls   []*Call  // by start
+	vouches []*Call  // those of the calls that give a word
 	faults  []*Fault // by start
 	final   [2]*finalState
 	tenants map[string]*tenant
@@ -47,6 +48,7 @@ func newChecker(h *History) *checker {
 	}
 	slices.SortStableFunc(c.calls, func(a, b *Call) int { return cmp.Compare(a.Start, b.Start) })
 	slices.SortStableFunc(c.faults, func(a, b *Fault) int { return cmp.Compare(a.Start, b.Start) })
+	c.vouches = slices.DeleteFunc(slices.Clone(c.calls), func(call *Call) bool { return call.Request.GetVouch() == nil })
 	c.abandonedUntil = h.AbandonedUntil
 	c.survivorAt = h.SurvivorAt
 	return c
