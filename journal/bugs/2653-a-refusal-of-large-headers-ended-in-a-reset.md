@@ -8,6 +8,8 @@
 
 `make schemathesis` also found a null `unix_ms` taken for none, which is refused. It had let any 400 pass on a dozen routes. `refusals.py` lists each cause that no schema can foresee, with the routes that may give it.
 
+**What is left.** Its last run failed on one finding in 7,798 requests: `GET /v1/stranded/summary` takes a longer `cursor` than `/openapi.json` allows. That probably came with the longer cursor of bug 2352.
+
 **Cost.** None.
 
 **Test.** The contract's test of slow clients reads the refusal to its end.

@@ -40,7 +40,7 @@ They found two panics, both mended: a delta of the cluster map with no change in
 |---|---|
 | `make torture` | 17 of 18 rounds passed. The other was [the recorder's mistake](../bugs/2131-the-recorder-took-an-unknown-move-for-refused.md). The 8 on `29dd8a7a` all passed, as did both returns under load |
 | `make model` | 21 models hold, and break without each of their 170 rules |
-| `make schemathesis` | **Failed,** and [was mended later](../bugs/2653-a-refusal-of-large-headers-ended-in-a-reset.md). Of 17 findings in 8,295 requests, a null `unique` was taken for false, and four were bounds in the schema on a key that is ignored. Those are mended, and it was not run again. A null `unix_ms` is still taken for none. The other eleven are right refusals that no schema can foresee, such as a `min` above its `max`; its settings now expect the three about tokens, cursors and an index's fields. Two requests of over 32 kB had their connections reset |
+| `make schemathesis` | **Failed,** and [those findings were mended later](../bugs/2653-a-refusal-of-large-headers-ended-in-a-reset.md). Of 17 findings in 8,295 requests, a null `unique` was taken for false, and four were bounds in the schema on a key that is ignored. Those are mended, and it was not run again. A null `unix_ms` is still taken for none. The other eleven are right refusals that no schema can foresee, such as a `min` above its `max`; its settings now expect the three about tokens, cursors and an index's fields. Two requests of over 32 kB had their connections reset |
 | 90 scripts that reproduce earlier bugs on real processes | 79 held as they were, and 4 more once they were given the new Go types or `mkfs.xfs`. One needs the second directory stopped, [as `recover` now asks](../bugs/1421-recover-misses-a-second-directory.md), and then holds. Six strand a creation or a quota, which level 4 refuses in a cut. Before the upgrade is finished five of those hold, and [1141](../bugs/1141-a-stranded-quotas-retry-undid-a-later-change.md) stands as in 0.3.0 |
 
 ## Two tests that had each failed once

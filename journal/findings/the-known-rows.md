@@ -57,7 +57,7 @@ Release 0.4.0 (`a0370cc6`) had admitted these losses and wrong answers. This is 
 | Answer | 192: former machines lead, or disturb the stream | was fixed already; new stories show it | [192](../bugs/192-a-shards-former-machines-wrote-beside-their-successors.md) |
 | Answer | 1561: nodes of 0.3.0 raise false alarms | impossible now | [2700](../bugs/2700-this-release-ran-beside-the-third.md) |
 | Answer | Seeds of the branch that split shards | four were traced already, and two cannot be | [Below](#the-untraced-seeds) |
-| Answer | `make schemathesis` fails | fixed | [2653](../bugs/2653-a-refusal-of-large-headers-ended-in-a-reset.md) |
+| Answer | `make schemathesis` fails | its old findings are fixed. It fails on a new one, which has no marked test | [2653](../bugs/2653-a-refusal-of-large-headers-ended-in-a-reset.md) |
 
 ## Rows with no attempt in code
 
